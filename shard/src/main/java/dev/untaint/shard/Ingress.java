@@ -59,7 +59,9 @@ final class Ingress {
                         new CallMessage.Refused(forwarded.message.callId(), false, "", call.hasStarted()));
                 return;
             }
-            int epoch = call.epoch == Call.NO_EPOCH ? session.repair.getEpoch() : call.epoch;
+            int ownEpoch =
+                    output.outcome() == Outcome.REQUEST_UNDONE ? Math.max(call.epoch, call.requiredEpoch) : call.epoch;
+            int epoch = call.epoch == Call.NO_EPOCH ? session.repair.getEpoch() : ownEpoch;
             onResponse.accept(new IngressResponse(output, call.request.id(), epoch, call.underRepair));
         }
 

@@ -112,9 +112,11 @@ final class RequestLoader {
         Partition partition = partitions.all.getFirst();
         for (NewChildIndex.Entry entry : context.newChildren.getEntries()) {
             long id = entry.request().id();
+            TraceJob job = context.job.trace();
             if (marks
-                    && (context.job.trace().marks(entry.request())
-                            || context.job.trace().marks(entry.selectable()))) {
+                    && (job.scope() == null
+                            ? entry.isMatchedBy(job.selector())
+                            : job.marks(entry.origin().request()))) {
                 broadcast.accept(
                         entry.hasRun() ? new EngineMessage.Join(id, Removal.MARKED) : new EngineMessage.LoadSender(id));
             }

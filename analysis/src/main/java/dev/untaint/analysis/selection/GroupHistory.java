@@ -160,9 +160,7 @@ public final class GroupHistory {
                 });
         children.forEach((id, child) -> {
             byte[] input = child.input();
-            if (input != null
-                    && Ids.isDerived(id)
-                    && (selector.matches(child.request()) || selector.matches(child.selectable()))) {
+            if (input != null && Ids.isDerived(id) && child.isMatchedBy(selector)) {
                 var rootCall = new FoundRequest.RootCall(
                         child.root().service(), child.root().key(), child.handler(), input);
                 visitor.visit(new FoundRequest(child.request(), rootCall), findUndoingRepairId(id));

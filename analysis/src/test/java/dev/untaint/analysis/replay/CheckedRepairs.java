@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.HeldChild;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
@@ -54,6 +55,7 @@ final class CheckedRepairs {
     /** In the order of the live emits. */
     final List<Long> effectIds = new ArrayList<>();
 
+    private final Map<Long, RequestInfo> releasedChildren = new HashMap<>();
     private final ReplayOracle oracle;
     private final LiveCluster cluster;
     private final OracleCode code;
@@ -89,7 +91,10 @@ final class CheckedRepairs {
 
     /** Returns the id as which the child is delivered. */
     long releaseChild(long heldId) {
+        HeldChild held =
+                Objects.requireNonNull(cluster.heldChildren.get(heldId)).child();
         long requestId = cluster.releaseChild(heldId);
+        releasedChildren.put(requestId, held.createRelease(requestId).sender().createChild(requestId));
         oracle.releaseChild(cluster.epoch, heldId, requestId);
         heldCount--;
         return requestId;
@@ -232,7 +237,8 @@ final class CheckedRepairs {
         long id = request.id();
         if (!Ids.isDerived(id)) {
             return closure.selector()
-                    .matches(new RequestInfo(id, request.senderId(), request.principal(), TraceId.NONE));
+                    .matches(releasedChildren.getOrDefault(
+                            id, new RequestInfo(id, request.senderId(), request.principal(), TraceId.NONE)));
         }
         Closure removal = Closure.findRemoval(cluster.closures[0], id);
         return (closure.selector().principal() == null

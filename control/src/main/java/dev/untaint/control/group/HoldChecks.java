@@ -1,12 +1,14 @@
 package dev.untaint.control.group;
 
 import dev.untaint.analysis.trace.closure.Candidates;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.Clearance;
 import dev.untaint.model.repair.ContainmentScope;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.Policy;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamMessage.HoldCheck;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,12 +139,17 @@ final class HoldChecks {
 
     private void sendVerdict(int shardId, HoldCheck check, List<TraceRun> containmentRuns) {
         LongSet taintedIds = new LongOpenHashSet();
+        var derivedTimes = new Long2LongOpenHashMap();
+        check.derivedTimes().forEach(entry -> derivedTimes.merge(entry.requestId(), entry.timeMillis(), Math::min));
+        LongUnaryOperator getTimeMillis = id -> derivedTimes.getOrDefault(id, Ids.getTimeMillis(id));
         for (TraceRun run : containmentRuns) {
             ContainmentScope scope = Objects.requireNonNull(run.findScope());
             Arrays.stream(check.requestIds())
-                    .filter(id -> run.isMember(id) || scope.mayHaveLostTaint(id))
+                    .filter(id -> run.isMember(id) || scope.mayHaveLostTaint(getTimeMillis.applyAsLong(id)))
                     .forEach(taintedIds::add);
-            Arrays.stream(check.ownRequestIds()).filter(scope::mayMiss).forEach(taintedIds::add);
+            Arrays.stream(check.ownRequestIds())
+                    .filter(id -> scope.mayMiss(id, getTimeMillis.applyAsLong(id)))
+                    .forEach(taintedIds::add);
         }
         TraceRun run = jointRun;
         long[] dependentIds = Arrays.stream(check.requestIds())

@@ -3,8 +3,10 @@ package dev.untaint.control.group;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.StreamState;
 import dev.untaint.model.codec.MalformedDataException;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RecordView;
+import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StoredStream;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
@@ -302,10 +304,11 @@ final class StreamSession {
             List<Closure> laterClosures = closures.stream()
                     .filter(closure -> closure.epoch() > item.epoch())
                     .toList();
-            if (isUndone(laterClosures, item)) {
+            Verdict verdict = decideVerdict(laterClosures, item);
+            if (verdict != Verdict.SURVIVING) {
                 undoneIds.add(item.request().id());
-            } else if (item.cause() == null && laterClosures.stream().anyMatch(closure -> isDropped(closure, item))) {
-                undoneIds.add(item.request().id());
+            }
+            if (verdict == Verdict.DROPPED) {
                 droppedIds.add(item.request().id());
             }
         }
@@ -328,28 +331,38 @@ final class StreamSession {
                         replayEpoch));
     }
 
-    /** The newest of {@code closures}, which are in epoch order, that has or matches the request decides. */
-    private static boolean isUndone(List<Closure> closures, StreamMessage.LookupItem item) {
-        Cause effect = item.cause();
-        if (effect != null) {
-            return Revocations.isRevoked(effect, closures);
-        }
-        for (Closure closure : closures.reversed()) {
-            long cause = closure.findCause(item.request().id());
-            // A repair that was computed before a child's release knows only its id in the corrected history.
-            cause = cause == Closure.NO_CAUSE ? closure.findCause(item.request().getHeldId()) : cause;
-            if (cause != Closure.NO_CAUSE || closure.selector().matches(item.request())) {
-                return cause != MemberBatch.RESTORED;
-            }
-        }
-        return false;
+    private enum Verdict {
+        SURVIVING,
+        UNDONE,
+        DROPPED
     }
 
     /**
-     * The tracer cannot find the pending work of an expired request. If a child matches by its earliest start, it is
+     * The newest of {@code closures}, which are in epoch order, that has or matches the request decides. So the selectors
+     * before a restoration do not count.
+     *
+     * <p>The tracer cannot find the pending work of an expired request. If a child matches by its earliest start, it is
      * either a member or has no step, so dropping it never leaves a part of it.
      */
-    private static boolean isDropped(Closure closure, StreamMessage.LookupItem item) {
-        return closure.selector().matches(item.origin()) == Match.YES;
+    private static Verdict decideVerdict(List<Closure> closures, StreamMessage.LookupItem item) {
+        Cause effect = item.cause();
+        if (effect != null) {
+            return Revocations.isRevoked(effect, closures) ? Verdict.UNDONE : Verdict.SURVIVING;
+        }
+        RequestInfo request = item.request();
+        // A later replay can move the send of a held child, so only the closure says whether a range has marked that.
+        boolean isLive = !Ids.isDerived(request.id());
+        Verdict verdict = Verdict.SURVIVING;
+        for (Closure closure : closures.reversed()) {
+            long cause = closure.findCause(request.id());
+            // A repair that was computed before a child's release knows only its id in the corrected history.
+            cause = cause == Closure.NO_CAUSE ? closure.findCause(request.getHeldId()) : cause;
+            if (cause != Closure.NO_CAUSE || (isLive && closure.selector().matches(request))) {
+                return cause == MemberBatch.RESTORED ? verdict : Verdict.UNDONE;
+            } else if (closure.selector().matchExpired(item.origin()) == Match.YES) {
+                verdict = Verdict.DROPPED;
+            }
+        }
+        return verdict;
     }
 }

@@ -54,6 +54,11 @@ public record Ancestry(List<Entry> entries) {
         return new Ancestry(List.of(new Entry(requestId, hashHandler(service, handler))));
     }
 
+    /** Returns that of a request at {@code timeMillis} whose id has no time, and whose handlers are unknown. */
+    public static Ancestry createUnknown(long timeMillis) {
+        return NONE.orUnknown(Ids.create(timeMillis, 0, false, 0));
+    }
+
     /** Returns this, or if it is {@link #NONE}, that of a request with unknown handlers. */
     public Ancestry orUnknown(long requestId) {
         return entries.isEmpty() ? new Ancestry(List.of(new Entry(requestId, 0))) : this;

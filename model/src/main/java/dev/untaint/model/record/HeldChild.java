@@ -30,6 +30,15 @@ public record HeldChild(
         return send.childId();
     }
 
+    /** Returns the child request, with its time. */
+    public RequestInfo getChild() {
+        return sender.createChild(getId()).withSendMillis(getSendMillis());
+    }
+
+    private long getSendMillis() {
+        return dueMillis - send.delayMillis();
+    }
+
     /** Returns the record that delivers the child under the live id {@code newId}, when it is due or at once. */
     public StreamRecord.SendAdded createRelease(long newId) {
         return new StreamRecord.SendAdded(
@@ -40,7 +49,7 @@ public record HeldChild(
                         sender.parentId(),
                         sender.principal(),
                         sender.traceId(),
-                        Rerun.createRedelivery(epoch, sentId, getId(), newId)),
+                        Rerun.createRedelivery(epoch, sentId, getId(), newId, getSendMillis())),
                 new Op.Send(
                         newId,
                         send.service(),

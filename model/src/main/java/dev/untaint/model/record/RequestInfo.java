@@ -41,6 +41,28 @@ public record RequestInfo(
         return rerun == null || rerun.isRedelivery() ? null : rerun;
     }
 
+    /**
+     * Returns the time by which selectors, containments and searches decide on this request. For a child that a replay
+     * has added, that is the time of its send, also after a release. Without {@link #hasTime}, it is that of the id.
+     */
+    public long getTimeMillis() {
+        return rerun != null && rerun.isRedelivery() && rerun.originalMillis() != 0
+                ? rerun.originalMillis()
+                : Ids.getTimeMillis(id);
+    }
+
+    /** Returns false for a derived id without {@link #withSendMillis}, and for a release before schema version 12. */
+    public boolean hasTime() {
+        return rerun != null && rerun.isRedelivery() ? rerun.originalMillis() != 0 : !Ids.isDerived(id);
+    }
+
+    /** Returns this request with {@code sendMillis} as its time if its id is derived, and otherwise unchanged. */
+    public RequestInfo withSendMillis(long sendMillis) {
+        return Ids.isDerived(id)
+                ? new RequestInfo(id, parentId, principal, traceId, Rerun.createRedelivery(1, id, id, id, sendMillis))
+                : this;
+    }
+
     /** Returns the id that handlers see. For a child request, that is what {@code send} has returned. */
     public long getSentId() {
         return rerun != null && rerun.isRedelivery() ? rerun.firstOriginalId() : id;

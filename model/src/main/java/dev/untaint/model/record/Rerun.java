@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the repair that undid the original; at least 1
  * @param requestId the resubmitted request
- * @param originalMillis the time of the original's first step
+ * @param originalMillis the time of the original's first step. In a redelivery it is {@link RequestInfo#getTimeMillis},
+ *     or 0 before schema version 12.
  * @param positions one for each field that the original wrote, and for each key on which it had a step
  * @param effects all that the original and its earlier runs emitted
  * @param senderId the request whose step sends the resubmitted one; {@link Ids#NONE} in schema version 3
@@ -61,12 +62,33 @@ public record Rerun(
         @Since(7) long firstOriginalId) {
     /**
      * Creates the value for a child request that was held as {@code heldId}, and is released as {@code requestId}. Its
-     * sender knows it as {@code sentId}, which differs from {@code heldId} after an earlier release.
+     * sender knows it as {@code sentId}, which differs from {@code heldId} after an earlier release. {@code sendMillis} is
+     * the time of its send in the corrected history, and counts only if {@code sentId} has no time.
      */
-    public static Rerun createRedelivery(int epoch, long sentId, long heldId, long requestId) {
+    public static Rerun createRedelivery(int epoch, long sentId, long heldId, long requestId, long sendMillis) {
+        long timeMillis = Ids.isDerived(sentId) ? sendMillis : Ids.getTimeMillis(sentId);
         return new Rerun(
-                epoch, heldId, requestId, 0, List.of(), List.of(), requestId, List.of(), List.of(), List.of(), 0,
-                List.of(), List.of(), List.of(), false, 0, 0, List.of(), 0, List.of(), sentId);
+                epoch,
+                heldId,
+                requestId,
+                timeMillis,
+                List.of(),
+                List.of(),
+                requestId,
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                0,
+                0,
+                List.of(),
+                0,
+                List.of(),
+                sentId);
     }
 
     /** Returns whether this is a result of {@link #createRedelivery}. No resubmitted request is its own sender. */

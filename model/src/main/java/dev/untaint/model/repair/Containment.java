@@ -59,7 +59,9 @@ public record Containment(
 
     /** Returns whether the principal sent {@code request}, or its original, at {@code fromMillis} or later. */
     public boolean covers(RequestInfo request) {
-        return principal.equals(request.principal()) && Ids.getTimeMillis(getOriginalId(request)) >= fromMillis;
+        Rerun rerun = request.findResubmission();
+        long timeMillis = rerun == null ? request.getTimeMillis() : Ids.getTimeMillis(rerun.originalId());
+        return principal.equals(request.principal()) && timeMillis >= fromMillis;
     }
 
     static long getOriginalId(RequestInfo request) {

@@ -50,7 +50,11 @@ public record ContainmentScope(
         return containments.stream().map(Containment::principal).toList();
     }
 
+    /** A derived id needs {@link RequestInfo#withSendMillis}. */
     public boolean marks(RequestInfo request) {
+        if (Ids.isDerived(request.id()) && !request.hasTime()) {
+            return false;
+        }
         for (Containment containment : containments) {
             if (containment.covers(request)) {
                 Rerun rerun = request.rerun();
@@ -64,33 +68,35 @@ public record ContainmentScope(
     }
 
     /** Returns whether a contained principal's own request may have expired, so that no run can prove it clean. */
-    public boolean mayMiss(long requestId) {
+    public boolean mayMiss(long requestId, long requestMillis) {
         return !isExcluded(requestId)
-                && containments.stream().anyMatch(containment -> mayHaveExpired(containment, requestId));
+                && containments.stream().anyMatch(containment -> mayHaveExpired(containment, requestMillis));
     }
 
     /** Returns whether an accepted loss may include a record that tainted the request, so no run can prove it clean. */
-    public boolean mayHaveLostTaint(long requestId) {
-        return Ids.getTimeMillis(requestId) < lossMillis
+    public boolean mayHaveLostTaint(long requestMillis) {
+        return requestMillis < lossMillis
                 && containments.stream().anyMatch(containment -> containment.mayPrecedeLoss(lossMillis));
     }
 
     /**
      * A record names only the parent, so the later descendants of an excluded request cannot be recognized. Instead no
-     * child of a retained request is marked: it joins the closure if its sender does.
+     * child of a retained request is marked: it joins the closure if its sender does. A derived {@code senderId} does not
+     * show whether the containment covers the sender.
      */
     private boolean followsSender(Containment containment, long senderId) {
         return senderId != Ids.NONE
                 && excludedIds.length > 0
                 && (isExcluded(senderId)
-                        || (Ids.getTimeMillis(senderId) >= containment.fromMillis()
-                                && !mayHaveExpired(containment, senderId)));
+                        || (!Ids.isDerived(senderId)
+                                && Ids.getTimeMillis(senderId) >= containment.fromMillis()
+                                && !mayHaveExpired(containment, Ids.getTimeMillis(senderId))));
     }
 
-    private boolean mayHaveExpired(Containment containment, long requestId) {
+    private boolean mayHaveExpired(Containment containment, long requestMillis) {
         long retainedMillis = containment.getRetentionMillis(retentionMillis);
         long marginMillis = Math.min(retainedMillis / 2, MAX_EXPIRY_MARGIN_MILLIS);
-        long requestMillis = Ids.getTimeMillis(requestId);
+
         // The retention may have been lower before the containment was created.
         return requestMillis < containment.createdMillis() - retainedMillis + marginMillis
                 || requestMillis < Math.min(expiredBeforeMillis, containment.createdMillis());

@@ -1,6 +1,5 @@
 package dev.untaint.model.replay;
 
-import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.RequestInfo;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +29,12 @@ public record ChildBinding(
         return Timestamps.getTimeMillis(getDueOrder().timestamp());
     }
 
-    /** A derived id has no time, so a selector's time range applies to that of the send. */
+    public long getSendMillis() {
+        return Timestamps.getTimeMillis(start.timestamp());
+    }
+
+    /** Returns {@code child} with the time of this send, which a derived id lacks. */
     public RequestInfo toSelectable(RequestInfo child) {
-        return Ids.isDerived(child.id()) && input != null
-                ? new RequestInfo(
-                        Ids.create(Timestamps.getTimeMillis(start.timestamp()), 0, true, 0),
-                        child.parentId(),
-                        child.principal(),
-                        child.traceId())
-                : child;
+        return input == null ? child : child.withSendMillis(getSendMillis());
     }
 }

@@ -22,17 +22,18 @@ public record Inclusion(long[] requestIds, List<TraceId> traceIds, long toMillis
 
     boolean matchesTrace(RequestInfo request, long fromMillis) {
         return Collections.binarySearch(traceIds, request.traceId()) >= 0
-                && !Selector.isRerunSender(request)
-                && (isInRange(request.id(), fromMillis)
-                        || request.listReplacedIds().stream().anyMatch(id -> isInRange(id, fromMillis)));
+                && !Selector.matchesOnlyIfNamed(request)
+                && (isInRange(request.getTimeMillis(), fromMillis)
+                        || request.listReplacedIds().stream()
+                                .anyMatch(id -> isInRange(Ids.getTimeMillis(id), fromMillis)));
     }
 
     boolean namesId(long requestId) {
-        return Arrays.binarySearch(requestIds, requestId) >= 0 && (Ids.isDerived(requestId) || isInRange(requestId, 0));
+        return Arrays.binarySearch(requestIds, requestId) >= 0
+                && (Ids.isDerived(requestId) || isInRange(Ids.getTimeMillis(requestId), 0));
     }
 
-    private boolean isInRange(long requestId, long fromMillis) {
-        long timeMillis = Ids.getTimeMillis(requestId);
+    private boolean isInRange(long timeMillis, long fromMillis) {
         return timeMillis >= fromMillis && timeMillis <= toMillis;
     }
 }

@@ -3,6 +3,7 @@ package dev.untaint.model.selector;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.HeldChild;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
@@ -29,11 +30,34 @@ public record RequestOrigin(RequestInfo request, Ancestry ancestry, long startMi
         return new RequestOrigin(child, ancestry, earliestStartMillis - Timestamps.MAX_SKEW_MILLIS);
     }
 
+    /** {@code child} has been added by a replay, and has its time. It has no step before {@code dueMillis}. */
+    public static RequestOrigin ofNewChild(RequestInfo child, String service, String handler, long dueMillis) {
+        long timeId = Ids.create(child.getTimeMillis(), 0, false, 0);
+        Ancestry ancestors = Ancestry.NONE.orUnknown(Ids.isDerived(child.parentId()) ? timeId : child.parentId());
+        // A selector allows for the skew of live clocks, which the corrected history lacks.
+        return new RequestOrigin(
+                child, ancestors.append(timeId, service, handler), dueMillis + Timestamps.MAX_SKEW_MILLIS);
+    }
+
+    /** The child has no step before {@code nowMillis}. */
+    public static RequestOrigin ofHeldChild(HeldChild child, long nowMillis) {
+        return ofNewChild(
+                child.getChild(),
+                child.send().service(),
+                child.send().handler(),
+                Math.max(child.dueMillis(), nowMillis));
+    }
+
     /** An effect can be cancelled without the steps of its request. */
     public static RequestOrigin ofEffect(StoredEffect effect) {
         return new RequestOrigin(
-                new RequestInfo(effect.requestId(), Ids.NONE, effect.principal(), effect.traceId()),
-                effect.ancestry().orUnknown(effect.requestId()),
+                new RequestInfo(effect.requestId(), Ids.NONE, effect.principal(), effect.traceId())
+                        .withSendMillis(effect.getRequestMillis()),
+                effect.ancestry()
+                        .orUnknown(
+                                Ids.isDerived(effect.requestId())
+                                        ? effect.emit().effectId()
+                                        : effect.requestId()),
                 Long.MAX_VALUE);
     }
 

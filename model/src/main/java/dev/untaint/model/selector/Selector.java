@@ -102,10 +102,13 @@ public record Selector(
      * from its first step, as it does for the retention, so one that may have expired steps never matches for certain.
      */
     public Match matches(RequestOrigin origin) {
+        return matches(origin.request()) ? Match.YES : matchExpired(origin);
+    }
+
+    /** Like {@link #matches(RequestOrigin)}, but no request from the default start on matches. */
+    public Match matchExpired(RequestOrigin origin) {
         RequestInfo request = origin.request();
-        if (matches(request)) {
-            return Match.YES;
-        } else if (Ids.getTimeMillis(request.id()) >= defaultFromMillis || request.isReconciler()) {
+        if (request.getTimeMillis() >= defaultFromMillis || request.isReconciler()) {
             return Match.NO;
         }
         Match isIncluded = include == null ? Match.NO : matchTraces(include.traceIds(), origin);
@@ -153,17 +156,18 @@ public record Selector(
             return List.of();
         }
         return Stream.concat(Stream.of(request.id()), request.listReplacedIds().stream())
-                .filter(id -> (hasTerms && matchesId(id)) || (include != null && include.namesId(id)))
+                .filter(id -> (hasTerms && (id == request.id() ? matchesOwnId(request) : matchesId(id)))
+                        || (include != null && include.namesId(id)))
                 .toList();
     }
 
-    /** Returns whether {@code request} is that of a step that sends a resubmitted request. */
-    static boolean isRerunSender(RequestInfo request) {
-        Rerun rerun = request.rerun();
+    /** Returns whether {@code request} is that of a step that sends a resubmitted request, or lacks its time. */
+    static boolean matchesOnlyIfNamed(RequestInfo request) {
+        Rerun rerun = request.findResubmission();
         // Schema version 3 has no sender id.
-        return rerun != null
-                && !request.isResubmitted()
-                && (request.id() == rerun.senderId() || request.parentId() == Ids.NONE);
+        return rerun == null
+                ? !request.hasTime()
+                : !request.isResubmitted() && (request.id() == rerun.senderId() || request.parentId() == Ids.NONE);
     }
 
     /** Returns the time after which no command is marked. */
@@ -178,12 +182,12 @@ public record Selector(
                 include == null || include.traceIds().isEmpty() ? Long.MAX_VALUE : defaultFromMillis);
     }
 
-    /** Returns the sorted request ids that are named, and that lie in their time range. */
+    /** Returns the sorted request ids that are named, and that lie in their time range or have no time. */
     public long[] listNamedIds() {
         return LongStream.concat(
                         requestIds == null
                                 ? LongStream.empty()
-                                : Arrays.stream(requestIds).filter(this::matchesId),
+                                : Arrays.stream(requestIds).filter(id -> Ids.isDerived(id) || matchesId(id)),
                         include == null
                                 ? LongStream.empty()
                                 : Arrays.stream(include.requestIds()).filter(include::namesId))
@@ -203,32 +207,32 @@ public record Selector(
         if (rerun == null) {
             return matchesId(request.id());
         }
-        return (requestIds != null || !isRerunSender(request))
+        return (requestIds != null || !matchesOnlyIfNamed(request))
                 && !isExcluded(request.id())
                 && !isExcluded(rerun.requestId())
                 && !isExcluded(rerun.originalId())
                 && rerun.earlierIds().stream().noneMatch(this::isExcluded)
                 && rerun.listCounterpartIds().stream().noneMatch(this::isExcluded)
-                && (matchesId(request.id())
+                && (matchesOwnId(request)
                         || request.listReplacedIds().stream().anyMatch(id -> matchesReplacedId(request, id)));
     }
 
     /** A default start only bounds the history, and a retained request can replace a child that was sent before it. */
     private boolean matchesReplacedId(RequestInfo request, long replacedId) {
         boolean hasNoStart = fromMillis == defaultFromMillis && Ids.getTimeMillis(request.id()) >= fromMillis;
-        return matchesId(replacedId, hasNoStart ? 0 : fromMillis);
+        return matchesId(replacedId, Ids.getTimeMillis(replacedId), hasNoStart ? 0 : fromMillis);
     }
 
-    /** Evaluates the components that depend on the id alone. */
+    /** Evaluates the components that depend on the id alone. A derived id has no time, so it does not match. */
     public boolean matchesId(long requestId) {
-        return matchesId(requestId, fromMillis);
+        return !Ids.isDerived(requestId) && matchesId(requestId, Ids.getTimeMillis(requestId), fromMillis);
     }
 
-    private boolean matchesId(long requestId, long startMillis) {
-        if (Ids.isDerived(requestId)) {
-            return requestIds != null && Arrays.binarySearch(requestIds, requestId) >= 0;
-        }
-        long timeMillis = Ids.getTimeMillis(requestId);
+    private boolean matchesOwnId(RequestInfo request) {
+        return matchesId(request.id(), request.getTimeMillis(), fromMillis);
+    }
+
+    private boolean matchesId(long requestId, long timeMillis, long startMillis) {
         return timeMillis >= startMillis
                 && timeMillis <= toMillis
                 && (requestIds == null || Arrays.binarySearch(requestIds, requestId) >= 0);

@@ -125,11 +125,7 @@ public final class PairingLayout {
     }
 
     public static StoredEffect createReleasedEffect(EffectPairing pairing) {
-        return new StoredEffect(
-                pairing.key(),
-                Objects.requireNonNull(pairing.emit()).request(),
-                pairing.createReleasedEmit(),
-                pairing.source().epoch());
+        return StoredEffect.createReleased(pairing);
     }
 
     static void addPairing(EffectPairing pairing, Consumer<Mutation> sink) {

@@ -4,13 +4,16 @@ import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
+import java.util.Objects;
 
 /**
  * An effect in the outbox. It belongs to the shard that owns {@code key}, on which it was emitted.
@@ -82,6 +85,35 @@ public record StoredEffect(
                 step.details().ancestry(),
                 step.timestamp(),
                 step.epoch());
+    }
+
+    /** Returns the release of the held emit of {@code pairing}. A derived request id gets the time of that emit. */
+    public static StoredEffect createReleased(EffectPairing pairing) {
+        EffectPairing.Emit held = Objects.requireNonNull(pairing.emit());
+        RequestInfo request = held.request();
+        return new StoredEffect(
+                pairing.key(),
+                request.id(),
+                request.principal(),
+                pairing.createReleasedEmit(),
+                request.traceId(),
+                Ids.isDerived(request.id())
+                        ? Ancestry.createUnknown(Timestamps.getTimeMillis(held.timestamp()))
+                        : Ancestry.NONE,
+                Timestamps.NONE,
+                pairing.source().epoch());
+    }
+
+    /**
+     * Returns the time of the request's id. For a derived one it is that of the emit, or, if an earlier release has
+     * stored the effect, that of the repair that has held it.
+     */
+    public long getRequestMillis() {
+        if (!Ids.isDerived(requestId)) {
+            return Ids.getTimeMillis(requestId);
+        }
+        return Ids.getTimeMillis(
+                ancestry.orUnknown(emit.effectId()).entries().getFirst().requestId());
     }
 
     /**

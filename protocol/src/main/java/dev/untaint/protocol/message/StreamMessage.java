@@ -523,10 +523,19 @@ public sealed interface StreamMessage extends ShardMessage {
      * Asks which of the requests, whose emitting or sending steps are durable, a contained principal has tainted.
      *
      * @param ownRequestIds those of {@code requestIds} that have a contained principal
+     * @param derivedTimes has an element for each of {@code requestIds} that is derived
      */
     @Tag(24)
-    record HoldCheck(long checkId, long policyVersion, long[] requestIds, long[] ownRequestIds)
-            implements PolicyRequest {}
+    record HoldCheck(
+            long checkId, long policyVersion, long[] requestIds, long[] ownRequestIds, List<RequestTime> derivedTimes)
+            implements PolicyRequest {
+        public HoldCheck(long checkId, long policyVersion, long[] requestIds, long[] ownRequestIds) {
+            this(checkId, policyVersion, requestIds, ownRequestIds, List.of());
+        }
+    }
+
+    /** The time of a request whose id has none. */
+    record RequestTime(long requestId, long timeMillis) {}
 
     /** {@code dependentRequestIds} are not tainted, but an unfinished command can still taint them. */
     @Tag(170)

@@ -131,7 +131,7 @@ class ServiceHostTest {
         ServiceHost host = createHost(Service.named("shop")
                 .command(identify, (context, _) -> context.requestId())
                 .build());
-        var child = new RequestInfo(4, 1, "", TraceId.NONE, Rerun.createRedelivery(1, 2, 3, 4));
+        var child = new RequestInfo(4, 1, "", TraceId.NONE, Rerun.createRedelivery(1, 2, 3, 4, 0));
 
         var execution = host.createExecution(new Invocation(child, "", "key", "identify", new byte[0], 1));
 

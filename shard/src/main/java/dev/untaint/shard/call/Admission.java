@@ -255,7 +255,7 @@ public final class Admission {
             retryStep(call);
         } else if (undone) {
             call.dropped = verdict == Verdict.DROPPED;
-            parts.runner.abortUndone(call);
+            parts.runner.abortUndone(call, lookupEpoch);
         } else {
             call.epoch = lookupEpoch;
             retryStep(call);

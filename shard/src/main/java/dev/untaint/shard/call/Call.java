@@ -66,7 +66,7 @@ public final class Call {
 
     public int epoch;
     /** The newest epoch that the call has heard of, which the shard must reach before the next step. */
-    int requiredEpoch;
+    public int requiredEpoch;
     /** Present in a resumable call: one of a child request, or of a command with an idempotency key. */
     @Nullable Attempt attempt;
 

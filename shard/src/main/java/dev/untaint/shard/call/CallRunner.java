@@ -375,8 +375,10 @@ public final class CallRunner {
         call.origin.redirect(call, ownerId);
     }
 
-    void abortUndone(Call call) {
+    /** The response has {@code epoch} at least, in which the request is removed. */
+    void abortUndone(Call call, int epoch) {
         if (!call.hasEnded()) {
+            call.requiredEpoch = Math.max(call.requiredEpoch, epoch);
             context.count(Counter.CALLS_UNDONE);
             abort(
                     call,

@@ -231,9 +231,9 @@ public final class OutgoingAttempts {
         // A call may wait for longer than a repair takes, and its callee may never look it up.
         if (entry.checkedEpoch < parts.repair.getEpoch()) {
             entry.checkedEpoch = parts.repair.getEpoch();
-            parts.repair.lookups.add(caller.request, caller.epoch, (undone, _) -> {
+            parts.repair.lookups.add(caller.request, caller.epoch, (undone, epoch) -> {
                 if (undone) {
-                    parts.runner.abortUndone(caller);
+                    parts.runner.abortUndone(caller, epoch);
                 }
             });
         }

@@ -309,7 +309,7 @@ public final class OutgoingCalls {
         } else if (caller.query) {
             parts.runner.restartQuery(caller, reply.epoch());
         } else {
-            parts.runner.abortUndone(caller);
+            parts.runner.abortUndone(caller, reply.epoch());
         }
     }
 

@@ -39,7 +39,8 @@ public final class EffectHolds {
      * @param wasHeld the effect may have counted as held before this check
      * @param release gets the version of the policy that has cleared the effect, or 0
      */
-    private record Item(long requestId, boolean own, boolean wasHeld, long startMillis, LongConsumer release) {}
+    private record Item(
+            long requestId, long requestMillis, boolean own, boolean wasHeld, long startMillis, LongConsumer release) {}
 
     private final ShardContext context;
     private final OutboxHost host;
@@ -99,10 +100,16 @@ public final class EffectHolds {
 
     void add(StoredEffect effect, boolean wasHeld, LongConsumer release) {
         Containment containment = host.getPolicy().findContainment(effect.principal());
-        boolean own = containment != null && Ids.getTimeMillis(effect.requestId()) >= containment.fromMillis();
+        boolean own = containment != null && effect.getRequestMillis() >= containment.fromMillis();
         unchecked.put(
                 effect.emit().effectId(),
-                new Item(effect.requestId(), own, wasHeld || rechecking, context.getMonotonicMillis(), release));
+                new Item(
+                        effect.requestId(),
+                        effect.getRequestMillis(),
+                        own,
+                        wasHeld || rechecking,
+                        context.getMonotonicMillis(),
+                        release));
     }
 
     /** Returns whether {@code child} must not start. If so, it is checked, so that a later delivery may succeed. */
@@ -168,7 +175,11 @@ public final class EffectHolds {
                 context.createMessageId(),
                 host.getPolicy().version(),
                 listCheckedIds(_ -> true),
-                listCheckedIds(Item::own));
+                listCheckedIds(Item::own),
+                checking.values().stream()
+                        .filter(item -> Ids.isDerived(item.requestId))
+                        .map(item -> new StreamMessage.RequestTime(item.requestId, item.requestMillis))
+                        .toList());
     }
 
     private long[] listCheckedIds(Predicate<Item> condition) {

@@ -51,7 +51,7 @@ final class ExpiredEffects {
     /** Returns whether {@code effect} must wait, because the selector may match it. */
     boolean holdsEffect(StoredEffect effect) {
         return !done
-                && Ids.getTimeMillis(effect.requestId()) < expiredBeforeMillis
+                && effect.getRequestMillis() < expiredBeforeMillis
                 && Ids.getTimeMillis(effect.emit().effectId()) <= commit.selectorEndMillis();
     }
 

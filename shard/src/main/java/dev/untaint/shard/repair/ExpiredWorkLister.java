@@ -72,9 +72,9 @@ public final class ExpiredWorkLister {
                                                 page.entries.stream()
                                                         .map(describe)
                                                         .filter(Objects::nonNull)
-                                                        .filter(work -> Ids.getTimeMillis(work.origin()
+                                                        .filter(work -> work.origin()
                                                                         .request()
-                                                                        .id())
+                                                                        .getTimeMillis()
                                                                 < request.beforeMillis())
                                                         .toList(),
                                                 page.isFull() ? page.lastId : Ids.NONE)));

@@ -1,7 +1,6 @@
 package dev.untaint.shard.repair;
 
 import dev.untaint.model.id.Ids;
-import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.HeldChild;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
@@ -117,11 +116,7 @@ public final class HeldChildren {
                 // Each earlier repair has looked it up, or else one has held it again.
                 RequestInfo request = child.sender().createChild(child.getId());
                 var item = new StreamMessage.LookupItem(
-                        RequestOrigin.ofPendingChild(
-                                request,
-                                Ancestry.NONE.createChild(child.sender().id(), child.send()),
-                                Math.max(child.dueMillis(), context.getDueClockMillis())),
-                        epoch - 1);
+                        RequestOrigin.ofHeldChild(child, context.getDueClockMillis()), epoch - 1);
                 repair.lookups.addExact(item, (verdict, _) -> {
                     if (verdict != Verdict.SURVIVING) {
                         dropChild(child, request, verdict);

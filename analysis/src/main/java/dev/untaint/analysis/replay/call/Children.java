@@ -219,13 +219,18 @@ final class Children {
         RequestInfo sender = getSender(data, link);
         Rerun release = requestId == link.childId()
                 ? null
-                : Rerun.createRedelivery(scope.context.job.trace().epoch(), link.childId(), link.childId(), requestId);
+                : Rerun.createRedelivery(
+                        scope.context.job.trace().epoch(),
+                        link.childId(),
+                        link.childId(),
+                        requestId,
+                        binding == null ? 0 : binding.binding().getSendMillis());
         scope.outbox.add(new EngineMessage.BindChild(
                 new CallAddress(link.service(), link.key(), requestId, ""),
                 new CallOrigin(
                         new RequestInfo(requestId, sender.id(), sender.principal(), sender.traceId(), release),
                         link.handler(),
-                        null,
+                        data.origin.keyedRun(),
                         data.revision != null ? 0 : data.origin.firstEpoch()),
                 binding));
     }
@@ -265,7 +270,7 @@ final class Children {
                             link.requestId(), link.service(), link.key(), link.handler(), binding.input(), delayMillis),
                     link.childId(),
                     dueMillis,
-                    isReplacement ? null : data.origin.keyedRun()));
+                    data.origin.keyedRun()));
         }
         return deliveries;
     }

@@ -9,6 +9,9 @@ import dev.untaint.model.replay.CallAddress;
 import dev.untaint.model.replay.CallRevision;
 import dev.untaint.model.replay.ChildBinding;
 import dev.untaint.model.replay.KeyRevision;
+import dev.untaint.model.selector.Match;
+import dev.untaint.model.selector.RequestOrigin;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.model.topology.Topology;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -31,19 +34,24 @@ public final class NewChildIndex {
     /**
      * The last revision of the root of a new child.
      *
-     * @param selectable see {@link ChildBinding#toSelectable}
+     * @param origin has the request with its time
      * @param sender the call that binds the root
      * @param input null if it is not sent
      * @param hasRun it is neither held nor removed
      */
     public record Entry(
             RequestInfo request,
-            RequestInfo selectable,
+            RequestOrigin origin,
             CallAddress root,
             CallAddress sender,
             String handler,
             byte @Nullable [] input,
             boolean hasRun) {
+        /** Like an original, a child that has run also matches if only its send is past the retention. */
+        public boolean isMatchedBy(Selector selector) {
+            return hasRun ? selector.matches(origin) == Match.YES : selector.matches(origin.request());
+        }
+
         /** Returns whether the child replaces an aborted one, whose root is {@link #sender}. */
         public boolean isReplacement() {
             return sender.requestId() != request.parentId();
@@ -107,7 +115,11 @@ public final class NewChildIndex {
                         id,
                         new Entry(
                                 call.request(),
-                                binding.toSelectable(call.request()),
+                                RequestOrigin.ofNewChild(
+                                        binding.toSelectable(call.request()),
+                                        service,
+                                        call.handler(),
+                                        binding.getDueMillis()),
                                 new CallAddress(service, revised.key(), id, ""),
                                 binding.sender(),
                                 call.handler(),

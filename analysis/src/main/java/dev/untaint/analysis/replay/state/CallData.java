@@ -195,8 +195,15 @@ public final class CallData {
         return isSelectedBy(context::isRetained) || (child != null && context.isRetained(child));
     }
 
-    /** Returns null unless this is the root of a child request that has the record of its first step. */
+    /** Returns null unless this is the root of a child request that has the record of its first step, or that a replay has run. */
     private @Nullable RequestOrigin findChildOrigin() {
+        ChildBinding sent = revision != null && revision.isNewChildRoot() ? revision.binding() : null;
+        if (sent != null
+                && original.records.isEmpty()
+                && Objects.requireNonNull(revision).execution() != null) {
+            return RequestOrigin.ofNewChild(
+                    sent.toSelectable(origin.request()), fields.name.service(), origin.handler(), sent.getDueMillis());
+        }
         LoadedRecord first = isChildRoot() ? original.findRecord(0) : null;
         return first == null ? null : RequestOrigin.ofFirstStep(first.service, first.getStep());
     }
@@ -206,7 +213,7 @@ public final class CallData {
      */
     private boolean isSelectedBy(Predicate<RequestInfo> selector) {
         ChildBinding base = revision == null || !call.path.isEmpty() ? null : revision.binding();
-        return selector.test(origin.request()) || (base != null && selector.test(base.toSelectable(origin.request())));
+        return selector.test(base == null ? origin.request() : base.toSelectable(origin.request()));
     }
 
     /** Returns the input in the corrected history, or null if it is the original's. */

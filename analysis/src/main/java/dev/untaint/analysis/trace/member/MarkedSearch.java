@@ -7,7 +7,6 @@ import dev.untaint.analysis.trace.closure.Candidates;
 import dev.untaint.analysis.trace.closure.RetentionCheck;
 import dev.untaint.analysis.trace.closure.TraceContext;
 import dev.untaint.analysis.trace.closure.Workers;
-import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RequestInfo;
@@ -178,7 +177,7 @@ public final class MarkedSearch {
     private boolean isDelayedChild(int shardId, RecordView record, RequestInfo request) {
         Selector selector = context.job.selector();
         return record.isChildMarker()
-                && Ids.getTimeMillis(request.id()) < selector.defaultFromMillis()
+                && request.getTimeMillis() < selector.defaultFromMillis()
                 && record.decode() instanceof StreamRecord.Step step
                 && selector.matches(RequestOrigin.ofFirstStep(
                                 context.topology.getShard(shardId).service(), step))

@@ -23,6 +23,7 @@ final class AtomicVisibilityInvariant implements Invariant {
                 firstResponseTimestamps[epoch] = Math.min(firstResponseTimestamps[epoch], request.getEndTimestamp());
             }
         }
+        run.requests().forEach(request -> checkRefusal(run.model(), request, report));
         for (ClientRequest request : run.acknowledgedRequests()) {
             int epoch = request.getResponse().epoch();
             if (epoch > 0 && durableState.getCommitTimestamp(epoch) > request.getEndTimestamp()) {
@@ -40,6 +41,16 @@ final class AtomicVisibilityInvariant implements Invariant {
                 checkQuery(run.model(), request, visibleEpoch, report);
             } else if (run.model().isRemoved(request.getResponse().requestId(), visibleEpoch)) {
                 report.accept(request + " was acknowledged although epoch " + visibleEpoch + " had undone it");
+            }
+        }
+    }
+
+    /** A command without a record is in no closure. */
+    private static void checkRefusal(ReferenceModel model, ClientRequest request, Consumer<String> report) {
+        if (request.isUndone()) {
+            long id = request.getResponse().requestId();
+            if (model.isMember(id) && !model.isRemoved(id, request.getResponse().epoch())) {
+                report.accept(request + " is called undone in an epoch that has not removed it");
             }
         }
     }

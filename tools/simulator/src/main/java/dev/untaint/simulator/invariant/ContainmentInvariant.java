@@ -201,7 +201,7 @@ final class ContainmentInvariant implements Invariant {
             long oldestMillis =
                     containment.createdMillis() - run.cluster().getOptions().retentionMillis();
             return containment.principal().equals(request.principal())
-                    && Ids.getTimeMillis(request.id()) >= containment.fromMillis()
+                    && request.getTimeMillis() >= containment.fromMillis()
                     && Ids.getTimeMillis(request.id()) >= Math.max(oldestMillis, period.retainedFromMillis());
         }
     }

@@ -1,7 +1,6 @@
 package dev.untaint.simulator.replay;
 
 import dev.untaint.control.coordinator.Repair;
-import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.EffectPairing;
@@ -220,16 +219,9 @@ public final class CorrectedHistories {
         epoch.steps.forEach(step -> events.log(() -> "expected in epoch " + number + ": " + step.record()));
     }
 
-    /** A selector marks a new child by its id, or as if it had been created by its send. */
+    /** A selector marks a new child as if it had been created by its send. */
     private boolean isMarked(Selector selector, Request request) {
-        RequestInfo info = records.restoreRequest(request);
-        return selector.matches(info)
-                || (Ids.isDerived(request.id())
-                        && selector.matches(new RequestInfo(
-                                Ids.create(request.timeMillis(), 0, true, 0),
-                                info.parentId(),
-                                info.principal(),
-                                info.traceId())));
+        return selector.matches(records.restoreRequest(request).withSendMillis(request.timeMillis()));
     }
 
     private RepairClaim createClaim(Closure closure, LongSet removedIds, List<ReportedRevisions.Row> calls) {

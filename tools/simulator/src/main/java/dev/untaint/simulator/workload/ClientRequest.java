@@ -85,6 +85,10 @@ public final class ClientRequest {
         return response != null && response.output().outcome() == Outcome.OK;
     }
 
+    public boolean isUndone() {
+        return response != null && response.output().outcome() == Outcome.REQUEST_UNDONE;
+    }
+
     /** Returns whether the response promises that the request writes, sends and emits nothing. */
     public boolean isRefused() {
         return response != null
