@@ -6,11 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.spill.HeapSpillFile;
 import dev.untaint.model.spill.MemoryBudget;
-import dev.untaint.model.spill.SpillFile;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,15 +23,7 @@ class ReplayMemoryTest extends ReplayEngineTestBase {
 
     @BeforeEach
     void createBudget() {
-        budget = new MemoryBudget(BUDGET_BYTES, () -> new SpillFile() {
-            @Override
-            public ByteBuffer allocate(int byteCount) {
-                return ByteBuffer.allocate(byteCount);
-            }
-
-            @Override
-            public void delete() {}
-        });
+        budget = new MemoryBudget(BUDGET_BYTES, HeapSpillFile::new);
     }
 
     @Test

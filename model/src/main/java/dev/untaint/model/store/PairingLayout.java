@@ -10,10 +10,10 @@ import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Rerun;
 import dev.untaint.model.record.StreamRecord;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +50,17 @@ public final class PairingLayout {
         return false;
     }
 
-    /** Returns the entries of {@code key} in {@link Table#PAIRED_EFFECT} or {@link Table#PAIRED_EMIT}. */
-    public static List<EffectPairing> readPairings(Store store, Table table, String key) {
-        List<EffectPairing> pairings = new ArrayList<>();
-        store.scan(startKey(table, key).toByteArray(), (_, value) -> pairings.add(EffectPairing.CODEC.decode(value)));
-        return pairings;
+    /** Visits the entries of {@code key} in {@link Table#PAIRED_EFFECT} or {@link Table#PAIRED_EMIT}. */
+    public static void forEachPairing(Store store, Table table, String key, Consumer<EffectPairing> action) {
+        scanPairings(store, table, key, pairing -> {
+            action.accept(pairing);
+            return true;
+        });
+    }
+
+    /** Like {@link #forEachPairing}, until {@code visitor} returns false. */
+    public static void scanPairings(Store store, Table table, String key, Predicate<EffectPairing> visitor) {
+        store.scan(startKey(table, key).toByteArray(), (_, value) -> visitor.test(EffectPairing.CODEC.decode(value)));
     }
 
     public static @Nullable EffectPairing readEffectPairing(Store store, String key, long effectId) {

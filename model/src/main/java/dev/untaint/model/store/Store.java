@@ -1,5 +1,7 @@
 package dev.untaint.model.store;
 
+import dev.untaint.model.spill.HeapSpillFile;
+import dev.untaint.model.spill.SpillFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +59,11 @@ public interface Store {
 
     /** Replaces the receipt, a short value that is kept apart from the entries. It is fsynced if {@code shouldSync}. */
     void saveReceipt(byte[] receipt, boolean shouldSync);
+
+    /** Returns temporary space on the store's disk. It does not block. */
+    default SpillFile createSpillFile() {
+        return new HeapSpillFile();
+    }
 
     /** Empties the store, and keeps its entries and its receipt where an operator can find them. */
     void setAside();

@@ -1,11 +1,13 @@
 package dev.untaint.runtime.store;
 
+import dev.untaint.model.spill.SpillFile;
 import dev.untaint.model.store.CorruptStoreException;
 import dev.untaint.model.store.FailedStoreException;
 import dev.untaint.model.store.Mutation;
 import dev.untaint.model.store.Store;
 import dev.untaint.model.store.StoreLayout;
 import dev.untaint.model.store.Table;
+import dev.untaint.transport.MappedSpillFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -70,6 +72,11 @@ public final class RocksStore implements Store, AutoCloseable {
         } else if (!Files.notExists(directory)) {
             openExisting();
         }
+    }
+
+    @Override
+    public SpillFile createSpillFile() {
+        return new MappedSpillFile(directory);
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.untaint.replication.CheckpointImport;
 import dev.untaint.replication.DurableFiles;
 import dev.untaint.replication.LogPosition;
 import dev.untaint.storage.SegmentHistory;
+import dev.untaint.transport.MappedSpillFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -34,6 +34,7 @@ import dev.untaint.replication.ReplicaOptions;
 import dev.untaint.replication.StateMachineFactory;
 import dev.untaint.transport.CpuShortage;
 import dev.untaint.transport.JoinExchange;
+import dev.untaint.transport.MappedSpillFile;
 import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
 import java.io.IOException;

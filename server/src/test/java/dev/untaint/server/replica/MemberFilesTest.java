@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.replication.CorruptStateException;
+import dev.untaint.transport.MappedSpillFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,14 +2,13 @@ package dev.untaint.shard.effect;
 
 import dev.untaint.model.record.EffectPairing;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Matches the emits of one key with its effects of the same type and delay, each time in order: by request and
@@ -19,71 +18,144 @@ import org.jspecify.annotations.Nullable;
  * continues with what is left.
  */
 final class EffectMatcher {
-    private static final Comparator<EffectCandidate> EFFECT_ORDER = Comparator.<EffectCandidate, Boolean>comparing(
-                    candidate -> !candidate.isAttempted)
-            .thenComparingLong(candidate -> candidate.effect.id());
+
     private static final Comparator<EmitCandidate> EMIT_ORDER = Comparator.<EmitCandidate>comparingLong(
-                    candidate -> candidate.emit.timestamp())
-            .thenComparing(candidate -> candidate.emit.tieOrder(), Arrays::compareUnsigned)
-            .thenComparingLong(candidate -> candidate.emit.request().id())
-            .thenComparing(candidate -> candidate.emit.callId())
-            .thenComparingLong(candidate -> candidate.emit.index());
+                    candidate -> candidate.emit().timestamp())
+            .thenComparing(candidate -> candidate.emit().tieOrder(), Arrays::compareUnsigned)
+            .thenComparingLong(candidate -> candidate.emit().request().id())
+            .thenComparing(candidate -> candidate.emit().callId())
+            .thenComparingLong(candidate -> candidate.emit().index());
 
     private enum Stage {
         REQUEST_AND_PAYLOAD,
         PAYLOAD,
         REQUEST;
 
-        MatchKey createKey(EffectPairing.Kind kind, long requestId, byte[] payload) {
-            return new MatchKey(
-                    kind, this == PAYLOAD ? 0 : requestId, this == REQUEST ? null : ByteBuffer.wrap(payload));
+        Digest createKey(EffectPairing.Kind kind, long requestId, byte[] payload) {
+            return Digest.compute(writer -> {
+                writer.writeString(kind.type());
+                writer.writeSigned(kind.delayMillis());
+                writer.writeFixedLong(this == PAYLOAD ? 0 : requestId);
+                writer.writeRaw(payload, 0, this == REQUEST ? 0 : payload.length);
+            });
         }
     }
 
-    private record MatchKey(
-            EffectPairing.Kind kind,
-            long requestId,
-            @Nullable ByteBuffer payload) {}
+    private final Scratch scratch;
+    private final List<EffectCandidate> effects;
+    private final List<EmitCandidate> emits;
 
-    private EffectMatcher() {}
+    /** The effects' indexes in the order of their ids. */
+    private final IntBuffer effectOrder;
 
-    /** Sets the partners, replacing earlier ones. */
-    static void matchAll(Collection<EffectCandidate> effects, List<EmitCandidate> emits) {
-        effects.forEach(candidate -> candidate.partner = null);
-        emits.forEach(candidate -> candidate.isPaired = false);
-        emits.sort(EMIT_ORDER);
-        List<EffectCandidate> sortedEffects = emits.isEmpty()
-                ? List.of()
-                : effects.stream().sorted(EFFECT_ORDER).toList();
-        int unpairedCount = emits.size();
+    private final IntBuffer emitOrder;
+
+    /** By effect: 1 if it is attempted. */
+    private final ByteBuffer attemptFlags;
+
+    /** By effect: the index of its partner plus 1, or 0. */
+    private final IntBuffer partners;
+
+    /** By emit: the ordinal of the stage that has paired it plus 1, or 0. */
+    private final IntBuffer emitStages;
+
+    private int pairCount;
+
+    /** Matches the present elements of the lists. */
+    EffectMatcher(Scratch scratch, List<EffectCandidate> effects, List<EmitCandidate> emits) {
+        this.scratch = scratch;
+        this.effects = effects;
+        this.emits = emits;
+        LongBuffer ids = scratch.allocateLongs(effects.size());
+        attemptFlags = scratch.allocate(effects.size());
+        for (EffectCandidate candidate : effects) {
+            ids.put(candidate.effect.id());
+            attemptFlags.put((byte) (candidate.isAttempted ? 1 : 0));
+        }
+        effectOrder = scratch.sortIndexes(effects.size(), (left, right) -> Long.compare(ids.get(left), ids.get(right)));
+        emitOrder = sortEmits(scratch, emits);
+        partners = scratch.allocateInts(effects.size());
+        emitStages = scratch.allocateInts(emits.size());
         for (Stage stage : Stage.values()) {
-            unpairedCount -= unpairedCount == 0 ? 0 : matchStage(stage, sortedEffects, emits);
-        }
-    }
-
-    /** Returns the number of new pairs. */
-    private static int matchStage(Stage stage, List<EffectCandidate> effects, List<EmitCandidate> emits) {
-        Map<MatchKey, ArrayDeque<EmitCandidate>> queues = new HashMap<>();
-        for (EmitCandidate candidate : emits) {
-            if (!candidate.isPaired) {
-                MatchKey key =
-                        stage.createKey(candidate.kind, candidate.emit.request().id(), candidate.emit.payload());
-                queues.computeIfAbsent(key, _ -> new ArrayDeque<>(1)).add(candidate);
+            if (pairCount < Math.min(effects.size(), emits.size())) {
+                matchStage(stage);
             }
         }
-        int pairCount = 0;
-        for (EffectCandidate candidate : effects) {
-            ArrayDeque<EmitCandidate> queue =
-                    candidate.partner != null || (!candidate.isAttempted && stage != Stage.REQUEST_AND_PAYLOAD)
-                            ? null
-                            : queues.get(stage.createKey(
-                                    candidate.kind, candidate.effect.requestId(), candidate.effect.payload()));
-            if (queue != null && !queue.isEmpty()) {
-                candidate.partner = queue.removeFirst();
-                candidate.partner.isPaired = true;
+    }
+
+    /** It decodes emits only for a tie between two runs. A run is a sorted range of the list, such as one call's emits. */
+    private static IntBuffer sortEmits(Scratch scratch, List<EmitCandidate> emits) {
+        LongBuffer timestamps = scratch.allocateLongs(emits.size());
+        IntBuffer runs = scratch.allocateInts(emits.size());
+        EmitCandidate previous = null;
+        for (EmitCandidate candidate : emits) {
+            boolean continuesRun = previous != null && EMIT_ORDER.compare(previous, candidate) < 0;
+            runs.put(continuesRun ? runs.get(runs.position() - 1) : runs.position());
+            timestamps.put(candidate.emit().timestamp());
+            previous = candidate;
+        }
+        return scratch.sortIndexes(emits.size(), (left, right) -> {
+            if (runs.get(left) == runs.get(right)) {
+                return Integer.compare(left, right);
+            }
+            int result = Long.compare(timestamps.get(left), timestamps.get(right));
+            return result != 0 ? result : EMIT_ORDER.compare(emits.get(left), emits.get(right));
+        });
+    }
+
+    /** Visits the effects in the order of their ids, each with its partner. */
+    void forEachEffect(Consumer<EffectCandidate> action) {
+        for (int position = 0; position < effectOrder.capacity(); position++) {
+            int index = effectOrder.get(position);
+            EffectCandidate candidate = effects.get(index);
+            candidate.partner = partners.get(index) == 0 ? null : emits.get(partners.get(index) - 1);
+            action.accept(candidate);
+        }
+    }
+
+    /** Visits the emits without a partner in their order, each with its index. */
+    void forEachUnpairedEmit(ObjIntConsumer<EmitCandidate> action) {
+        for (int position = 0; position < emitOrder.capacity(); position++) {
+            int index = emitOrder.get(position);
+            if (emitStages.get(index) == 0) {
+                action.accept(emits.get(index), index);
+            }
+        }
+    }
+
+    /** Returns whether the emit's partner has its request and its payload. */
+    boolean hasExactMatch(int emitIndex) {
+        return emitStages.get(emitIndex) == Stage.REQUEST_AND_PAYLOAD.ordinal() + 1;
+    }
+
+    private void matchStage(Stage stage) {
+        var queues = new DigestQueues(scratch, emits.size());
+        forEachUnpairedEmit((candidate, index) -> queues.add(
+                stage.createKey(
+                        candidate.kind(),
+                        candidate.emit().request().id(),
+                        candidate.emit().payload()),
+                index));
+        matchEffects(stage, queues, true);
+        if (stage == Stage.REQUEST_AND_PAYLOAD) {
+            matchEffects(stage, queues, false);
+        }
+    }
+
+    private void matchEffects(Stage stage, DigestQueues queues, boolean areAttempted) {
+        for (int position = 0; position < effectOrder.capacity(); position++) {
+            int index = effectOrder.get(position);
+            if (partners.get(index) != 0 || (attemptFlags.get(index) == 1) != areAttempted) {
+                continue;
+            }
+            EffectCandidate candidate = effects.get(index);
+            int emitIndex = queues.takeFirst(
+                    stage.createKey(candidate.kind, candidate.effect.requestId(), candidate.effect.payload()));
+            if (emitIndex != DigestQueues.NONE) {
+                partners.put(index, emitIndex + 1);
+                emitStages.put(emitIndex, stage.ordinal() + 1);
                 pairCount++;
             }
         }
-        return pairCount;
     }
 }

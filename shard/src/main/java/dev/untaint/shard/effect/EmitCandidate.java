@@ -5,31 +5,20 @@ import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
 import java.util.Objects;
 
-/** An emit of the corrected history during the pairing of its key. */
-final class EmitCandidate {
-    final EffectPairing.Kind kind;
-    final EffectPairing.Emit emit;
-
-    /** An earlier pairing has it, and this repair does not change its call. */
-    final boolean isStored;
-
-    /** Its stored pairing holds it. */
-    final boolean isHeld;
-
-    boolean isPaired;
-
+/**
+ * An emit of the corrected history during the pairing of its key.
+ *
+ * @param isStored an earlier pairing has it, and this repair does not change its call
+ * @param isHeld that pairing holds it
+ */
+record EmitCandidate(EffectPairing.Kind kind, EffectPairing.Emit emit, boolean isStored, boolean isHeld) {
     EmitCandidate(EffectPairing.Kind kind, EffectPairing.Emit emit) {
-        this.kind = kind;
-        this.emit = emit;
-        isStored = false;
-        isHeld = false;
+        this(kind, emit, false, false);
     }
 
-    EmitCandidate(EffectPairing stored) {
-        EffectPairing.Emit storedEmit = Objects.requireNonNull(stored.emit());
-        kind = stored.kind();
-        isStored = true;
-        isHeld = stored.status() == EffectStatus.HELD;
-        emit = isHeld ? storedEmit : storedEmit.withHeldId(Ids.NONE);
+    static EmitCandidate ofStored(EffectPairing stored) {
+        EffectPairing.Emit emit = Objects.requireNonNull(stored.emit());
+        boolean isHeld = stored.status() == EffectStatus.HELD;
+        return new EmitCandidate(stored.kind(), isHeld ? emit : emit.withHeldId(Ids.NONE), true, isHeld);
     }
 }

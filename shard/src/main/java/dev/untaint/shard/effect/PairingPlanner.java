@@ -4,109 +4,138 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Op;
-import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.step.ServiceCode;
 import dev.untaint.model.store.Store;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the statuses of a key's effects in the repair of {@code irreversible}'s epoch, for its plan or its sweep. The
  * result is final if {@code store} has all records before the activation, and the key's effects have been held since.
  * Thread-safe.
+ *
+ * @param heapBytes for one key, beyond which its pairing uses the store's disk
  */
 public record PairingPlanner(
         Store store,
         ServiceCode code,
         IrreversibleIndex irreversible,
         Predicate<Op.Emit> mayHaveLostAttempt,
-        long timeMillis) {
+        long timeMillis,
+        long heapBytes) {
     /**
      * Returns what changes for {@code key}. The lost emits are first, and must be recorded first, since a new emit may
      * have the id of one. Listed effects are in the order of their ids.
      */
-    public List<PairingDecision> planKey(String key, List<FeedItem.EffectItem> items) {
-        return decideKey(key, new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items));
+    public KeyPlan planKey(String key, EffectItems items) {
+        var plan = new KeyPlan(createScratch());
+        try (Scratch scratch = createScratch()) {
+            decideKey(key, collectCandidates(key, items, scratch), plan::addDecision);
+            return plan;
+        } catch (RuntimeException error) {
+            plan.close();
+            throw error;
+        }
     }
 
     /** Adds what a report would list of {@link #planKey} to {@code pairings}, and the key's {@code findings}. */
     public void previewKey(
-            String service,
-            String key,
-            List<FeedItem.EffectItem> items,
-            List<EffectPairing> pairings,
-            List<Finding> findings) {
-        var candidates = new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items);
-        decideKey(key, candidates).stream()
-                .map(PairingDecision::pairing)
-                .filter(EffectPairing::isListed)
-                .forEach(pairings::add);
-        findings.addAll(createForecast(service, candidates).findings());
-        candidates.effects.stream()
-                .filter(candidate -> candidate.partner == null && !hasNewPartner(candidate))
-                .forEach(candidate -> findings.add(
-                        new Finding(Finding.Kind.UNPAIRED_EFFECTS, service + "/" + candidate.kind.type(), 1)));
+            String service, String key, EffectItems items, List<EffectPairing> pairings, List<Finding> findings) {
+        try (Scratch scratch = createScratch()) {
+            KeyCandidates candidates = collectCandidates(key, items, scratch);
+            decideKey(key, candidates, decision -> {
+                if (decision.pairing().isListed()) {
+                    pairings.add(decision.pairing());
+                }
+            });
+            findings.addAll(createForecast(service, candidates).findings());
+            Map<Finding, Long> counts = new HashMap<>();
+            candidates.forEachEffect(candidate -> {
+                if (candidate.partner == null && !hasNewPartner(candidate)) {
+                    countFinding(
+                            counts,
+                            new Finding(Finding.Kind.UNPAIRED_EFFECTS, service + "/" + candidate.kind.type(), 1));
+                }
+            });
+            findings.addAll(sumFindings(counts));
+        }
     }
 
-    private List<PairingDecision> decideKey(String key, KeyCandidates candidates) {
-        List<PairingDecision> decisions = new ArrayList<>();
-        for (EffectPairing lost : candidates.lostEmits) {
-            EffectPairing.Emit emit = Objects.requireNonNull(lost.emit());
-            decisions.add(
-                    decideEmit(key, lost.kind(), emit, EffectStatus.CANCELLED, lost.status() == EffectStatus.HELD));
+    private Scratch createScratch() {
+        return new Scratch(heapBytes / 2, store::createSpillFile);
+    }
+
+    private KeyCandidates collectCandidates(String key, EffectItems items, Scratch scratch) {
+        return new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items, scratch);
+    }
+
+    private static void countFinding(Map<Finding, Long> counts, @Nullable Finding finding) {
+        if (finding != null) {
+            counts.merge(finding, finding.count(), Long::sum);
         }
-        candidates.effects.sort(Comparator.comparingLong(candidate -> candidate.effect.id()));
-        for (EffectCandidate candidate : candidates.effects) {
+    }
+
+    private static List<Finding> sumFindings(Map<Finding, Long> counts) {
+        return Finding.sumCounts(counts.entrySet().stream()
+                .map(entry -> new Finding(entry.getKey().kind(), entry.getKey().subject(), entry.getValue())));
+    }
+
+    private void decideKey(String key, KeyCandidates candidates, Consumer<PairingDecision> sink) {
+        candidates.forEachLostEmit(lost -> sink.accept(decideEmit(
+                key,
+                lost.kind(),
+                Objects.requireNonNull(lost.emit()),
+                EffectStatus.CANCELLED,
+                lost.status() == EffectStatus.HELD)));
+        candidates.forEachEffect(candidate -> {
             PairingDecision decision = decideEffect(key, candidate);
             if (decision != null) {
-                decisions.add(decision);
+                sink.accept(decision);
             }
-        }
-
-        for (EmitCandidate candidate : candidates.emits) {
-            if (!candidate.isPaired && !candidate.isHeld) {
-                decisions.add(decideEmit(key, candidate.kind, candidate.emit, EffectStatus.HELD, true));
+        });
+        candidates.forEachUnpairedEmit(candidate -> {
+            if (!candidate.isHeld()) {
+                sink.accept(decideEmit(key, candidate.kind(), candidate.emit(), EffectStatus.HELD, true));
             }
-        }
-        return decisions;
+        });
     }
 
     /** Returns what {@link #planKey} would change of the findings of {@code service}. */
-    public KeyForecast forecastKey(String service, String key, List<FeedItem.EffectItem> items) {
-        return createForecast(service, new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items));
+    public KeyForecast forecastKey(String service, String key, EffectItems items) {
+        try (Scratch scratch = createScratch()) {
+            return createForecast(service, collectCandidates(key, items, scratch));
+        }
     }
 
     private KeyForecast createForecast(String service, KeyCandidates candidates) {
-        List<@Nullable Finding> findings = new ArrayList<>();
+        Map<Finding, Long> counts = new HashMap<>();
         candidates.storedEmits.stream()
                 .filter(stored -> code.hasCompensator(stored.type()))
-                .forEach(stored -> findings.add(createFinding(service, stored.type(), stored.status(), -1)));
-        candidates.emits.stream()
-                .filter(candidate -> !candidate.isPaired && code.hasCompensator(candidate.kind.type()))
-                .forEach(
-                        candidate -> findings.add(createFinding(service, candidate.kind.type(), EffectStatus.HELD, 1)));
-        long validUntilMillis = Long.MAX_VALUE;
-        for (EffectCandidate candidate : candidates.effects) {
+                .forEach(stored -> countFinding(counts, createFinding(service, stored.type(), stored.status(), -1)));
+        candidates.forEachUnpairedEmit(candidate -> {
+            if (code.hasCompensator(candidate.kind().type())) {
+                countFinding(counts, createFinding(service, candidate.kind().type(), EffectStatus.HELD, 1));
+            }
+        });
+        long[] validUntilMillis = {Long.MAX_VALUE};
+        candidates.forEachEffect(candidate -> {
             if (code.hasCompensator(candidate.kind.type()) && (candidate.partner != null || hasNewPartner(candidate))) {
                 // An attempt that is still running may succeed.
                 EffectStatus status = candidate.partner == null && candidate.isAttempted && candidate.isInOutbox
                         ? EffectStatus.COMPENSATED
                         : decideStatus(candidate);
-                findings.add(createFinding(service, candidate.kind.type(), status, 1));
-                validUntilMillis = Math.min(validUntilMillis, candidate.dueMillis);
+                countFinding(counts, createFinding(service, candidate.kind.type(), status, 1));
+                validUntilMillis[0] = Math.min(validUntilMillis[0], candidate.dueMillis);
             }
-        }
-        return new KeyForecast(
-                Finding.sumCounts(findings.stream().flatMap(Stream::ofNullable)),
-                validUntilMillis,
-                candidates.lacksStatus);
+        });
+        return new KeyForecast(sumFindings(counts), validUntilMillis[0], candidates.lacksStatus);
     }
 
     /** Returns null if no confirmation depends on {@code status}. */
@@ -129,7 +158,7 @@ public record PairingPlanner(
     /** Returns null if nothing changes. */
     private @Nullable PairingDecision decideEffect(String key, EffectCandidate candidate) {
         EffectStatus status = decideStatus(candidate);
-        EffectPairing.Emit emit = candidate.partner == null ? null : candidate.partner.emit;
+        EffectPairing.Emit emit = candidate.partner == null ? null : candidate.partner.emit();
         EffectPairing.Effect old = candidate.effect;
         if (emit != null
                 && status == EffectStatus.UNCHANGED
@@ -165,7 +194,7 @@ public record PairingPlanner(
 
     private EffectStatus decideStatus(EffectCandidate candidate) {
         if (candidate.partner != null) {
-            if (Arrays.equals(candidate.partner.emit.payload(), candidate.effect.payload())) {
+            if (Arrays.equals(candidate.partner.emit().payload(), candidate.effect.payload())) {
                 return EffectStatus.UNCHANGED;
             }
             return EffectStatus.CHANGED;
@@ -181,11 +210,12 @@ public record PairingPlanner(
         EmitCandidate partner = candidate.partner;
         return partner == null
                 ? candidate.previousPayload != null
-                : !partner.isStored || !partner.emit.getId().equals(candidate.previousEmitId);
+                : !partner.isStored() || !partner.emit().getId().equals(candidate.previousEmitId);
     }
 
     private EffectPairing.@Nullable Reconciliation planReconciliation(EffectCandidate candidate) {
-        byte[] payload = candidate.partner == null ? null : candidate.partner.emit.payload();
+        byte[] payload =
+                candidate.partner == null ? null : candidate.partner.emit().payload();
         return candidate.isAttempted
                         && code.hasReconciler(candidate.kind.type())
                         && !Arrays.equals(candidate.previousPayload, payload)

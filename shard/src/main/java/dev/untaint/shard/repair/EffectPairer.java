@@ -3,6 +3,7 @@ package dev.untaint.shard.repair;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.repair.FeedItem.MemberEffect;
 import dev.untaint.protocol.message.StreamMessage.Commit;
+import dev.untaint.shard.effect.KeyPlan;
 import dev.untaint.shard.effect.PairingDecision;
 import dev.untaint.shard.effect.PairingPlanner;
 import dev.untaint.shard.repair.StagedEmits.TakenKey;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pairs the effects and emits of an activated repair, a page of keys at a time: a background thread plans it from the
@@ -29,12 +31,16 @@ final class EffectPairer {
     /** A held call waits for the page that is being planned, so pages start at this size again after each. */
     private static final int MIN_PAGE_KEYS = 16;
 
-    /** A page ends with the key that reaches this size. */
+    /** A page ends with the decision that reaches this size. */
     private static final long FULL_PAGE_BYTES = 4 << 20;
+
+    /** Not even a key for which a call waits is planned while this much is not recorded. */
+    private static final long MAX_QUEUED_BYTES = 4 * FULL_PAGE_BYTES;
 
     private static final int MAX_RECORD_DECISIONS = 256;
     private static final long FULL_RECORD_BYTES = 256 << 10;
     private static final int MAX_DUE_RECONCILIATIONS = 256;
+    private static final int MAX_URGENT_RECONCILIATIONS = 4 * MAX_DUE_RECONCILIATIONS;
 
     /** A key that has left the feed, and has decisions that are not recorded. */
     private static final class ActiveKey {
@@ -44,6 +50,19 @@ final class EffectPairer {
         int reconciliationCount;
     }
 
+    /** A key whose decisions from {@code nextIndex} on are not queued. Its {@code plan} is present once it has a page. */
+    private record PendingKey(TakenKey taken, @Nullable KeyPlan plan, int nextIndex) {
+        PendingKey(TakenKey taken) {
+            this(taken, null, 0);
+        }
+
+        String key() {
+            return taken.key();
+        }
+    }
+
+    private record PlannedKey(KeyPlan plan, List<PairingDecision> page) {}
+
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
@@ -52,7 +71,7 @@ final class EffectPairer {
     private final EffectResolver resolver;
     private final RepairPacer pacer;
     private final Map<String, ActiveKey> activeKeys = new HashMap<>();
-    private final ArrayDeque<TakenKey> unplannedKeys = new ArrayDeque<>();
+    private final ArrayDeque<PendingKey> unplannedKeys = new ArrayDeque<>();
     private final ArrayDeque<PairingDecision> decisions = new ArrayDeque<>();
 
     /** Those that wait for capacity in the resolver. */
@@ -68,6 +87,10 @@ final class EffectPairer {
     private final LinkedHashSet<String> awaitedKeys = new LinkedHashSet<>();
 
     private int maxPageKeys = MIN_PAGE_KEYS;
+
+    /** Of {@link #decisions} and {@link #provisionalDecisions}. */
+    private long queuedBytes;
+
     private boolean storeCaughtUp;
     private boolean planning;
 
@@ -120,7 +143,7 @@ final class EffectPairer {
 
     /** Keeps the order of each key's decisions. */
     private void moveAwaitedKeysForward() {
-        moveForward(unplannedKeys, TakenKey::key);
+        moveForward(unplannedKeys, PendingKey::key);
         moveForward(decisions, decision -> decision.pairing().key());
         moveForward(provisionalReconciliations, decision -> decision.pairing().key());
     }
@@ -141,11 +164,14 @@ final class EffectPairer {
             resolveStatus(provisionalReconciliations.removeFirst().pairing());
         }
         while (!provisionalDecisions.isEmpty() && resolver.hasCapacity() && pacer.hasCapacity()) {
+            queuedBytes -= provisionalDecisions.getFirst().estimateBytes();
             resolveStatus(provisionalDecisions.removeFirst().pairing());
         }
         while (!decisions.isEmpty()
-                && (repair.host.getDueReconciliationCount() < MAX_DUE_RECONCILIATIONS
-                        || awaitedKeys.contains(decisions.getFirst().pairing().key()))
+                && repair.host.getDueReconciliationCount()
+                        < (awaitedKeys.contains(decisions.getFirst().pairing().key())
+                                ? MAX_URGENT_RECONCILIATIONS
+                                : MAX_DUE_RECONCILIATIONS)
                 && pacer.hasCapacity()) {
             if (!recordDecisions()) {
                 break;
@@ -154,11 +180,11 @@ final class EffectPairer {
         planPage();
     }
 
-    private TakenKey activateKey(TakenKey taken) {
+    private PendingKey activateKey(TakenKey taken) {
         var active = new ActiveKey();
         active.reconciliationCount = taken.mayNeedReconciler() ? 1 : 0;
         activeKeys.put(taken.key(), active);
-        return taken;
+        return new PendingKey(taken);
     }
 
     private boolean hasUrgentKey() {
@@ -168,11 +194,16 @@ final class EffectPairer {
 
     private void planPage() {
         boolean hasBacklog = decisions.size() + provisionalDecisions.size() + provisionalReconciliations.size()
-                >= MAX_RECORD_DECISIONS;
-        if (!storeCaughtUp || planning || resolver.isBlocked() || (hasBacklog && !hasUrgentKey())) {
+                        >= MAX_RECORD_DECISIONS
+                || queuedBytes >= FULL_PAGE_BYTES;
+        if (!storeCaughtUp
+                || planning
+                || queuedBytes >= MAX_QUEUED_BYTES
+                || resolver.isBlocked()
+                || (hasBacklog && !hasUrgentKey())) {
             return;
         }
-        List<TakenKey> page = new ArrayList<>();
+        List<PendingKey> page = new ArrayList<>();
         while (page.size() < maxPageKeys
                 && !unplannedKeys.isEmpty()
                 && (!hasBacklog || awaitedKeys.contains(unplannedKeys.getFirst().key()))) {
@@ -199,37 +230,42 @@ final class EffectPairer {
                 });
     }
 
-    /** Returns the decisions of each key of a prefix of {@code page}. Runs on a background thread. */
-    private static List<List<PairingDecision>> planKeys(PairingPlanner planner, List<TakenKey> page) {
-        List<List<PairingDecision>> plans = new ArrayList<>();
+    /** Returns the next decisions of each key of a prefix of {@code page}. Runs on a background thread. */
+    private static List<PlannedKey> planKeys(PairingPlanner planner, List<PendingKey> page) {
+        List<PlannedKey> plans = new ArrayList<>();
         for (long byteCount = 0; plans.size() < page.size() && byteCount < FULL_PAGE_BYTES; ) {
-            TakenKey taken = page.get(plans.size());
-            plans.add(planner.planKey(taken.key(), taken.items().get()));
-            byteCount += plans.getLast().stream()
+            PendingKey pending = page.get(plans.size());
+            KeyPlan plan = pending.plan != null ? pending.plan : planner.planKey(pending.key(), pending.taken.items());
+            plans.add(new PlannedKey(plan, plan.readPage(pending.nextIndex, FULL_PAGE_BYTES)));
+            byteCount += plans.getLast().page.stream()
                     .mapToLong(PairingDecision::estimateBytes)
                     .sum();
         }
         return plans;
     }
 
-    private void onPlanned(List<TakenKey> page, List<List<PairingDecision>> plans) {
+    private void onPlanned(List<PendingKey> page, List<PlannedKey> plans) {
         planning = false;
         unplannedKeys.addAll(page.subList(plans.size(), page.size()));
         for (int index = 0; index < plans.size(); index++) {
-            String key = page.get(index).key();
-            ActiveKey active = Objects.requireNonNull(activeKeys.get(key));
-            active.reconciliationCount = 0;
-            for (PairingDecision decision : plans.get(index)) {
-                active.decisionCount++;
-                active.reconciliationCount += decision.pairing().isReconciliationDue() ? 1 : 0;
-                if (decision.isProvisional()) {
-                    (decision.pairing().isReconciliationDue() ? provisionalReconciliations : provisionalDecisions)
-                            .add(decision);
-                } else {
-                    decisions.add(decision);
-                }
+            PendingKey pending = page.get(index);
+            KeyPlan plan = plans.get(index).plan;
+            ActiveKey active = Objects.requireNonNull(activeKeys.get(pending.key()));
+            if (pending.plan == null) {
+                active.decisionCount = plan.getDecisionCount();
+                active.reconciliationCount = plan.getReconciliationCount();
             }
-            releaseKey(key, active);
+            for (PairingDecision decision : plans.get(index).page) {
+                queuedBytes += decision.estimateBytes();
+                (decision.isProvisional() ? provisionalDecisions : decisions).add(decision);
+            }
+            int nextIndex = pending.nextIndex + plans.get(index).page.size();
+            if (nextIndex < plan.getDecisionCount()) {
+                unplannedKeys.addFirst(new PendingKey(pending.taken, plan, nextIndex));
+            } else {
+                plan.close();
+            }
+            releaseKey(pending.key(), active);
         }
         if (!awaitedKeys.isEmpty()) {
             moveAwaitedKeysForward();
@@ -248,7 +284,10 @@ final class EffectPairer {
                         pairing.kind().delayMillis()),
                 true,
                 pairing.emit() != null,
-                status -> decisions.add(new PairingDecision(pairing.withRemovalStatus(status), false)));
+                status -> {
+                    decisions.add(new PairingDecision(pairing.withRemovalStatus(status), false));
+                    queuedBytes += decisions.getLast().estimateBytes();
+                });
     }
 
     /** Records the first decisions. Returns false if the shard has run out of ids. */
@@ -263,6 +302,7 @@ final class EffectPairer {
             batch.reversed().forEach(decisions::addFirst);
             return false;
         }
+        queuedBytes -= byteCount;
         for (PairingDecision decision : batch) {
             ActiveKey active =
                     Objects.requireNonNull(activeKeys.get(decision.pairing().key()));

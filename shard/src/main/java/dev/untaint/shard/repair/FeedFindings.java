@@ -7,6 +7,7 @@ import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.store.Table;
 import dev.untaint.model.topology.LayoutChange;
+import dev.untaint.shard.effect.EffectItems;
 import dev.untaint.shard.effect.KeyForecast;
 import dev.untaint.shard.effect.PairingPlanner;
 import dev.untaint.shard.outbox.Effects;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -204,7 +204,7 @@ final class FeedFindings {
 
     private void forecastKeys() {
         List<String> keys = new ArrayList<>();
-        List<Supplier<List<FeedItem.EffectItem>>> items = new ArrayList<>();
+        List<EffectItems> items = new ArrayList<>();
         while (!outdatedKeys.isEmpty() && keys.size() < MAX_PAGE_KEYS) {
             keys.add(outdatedKeys.removeFirst());
             items.add(staged.peekItems(keys.getLast()));
@@ -213,10 +213,7 @@ final class FeedFindings {
                 planner -> {
                     List<KeyForecast> forecasts = new ArrayList<>();
                     for (int index = 0; index < keys.size(); index++) {
-                        forecasts.add(planner.forecastKey(
-                                context.info.service(),
-                                keys.get(index),
-                                items.get(index).get()));
+                        forecasts.add(planner.forecastKey(context.info.service(), keys.get(index), items.get(index)));
                     }
                     return forecasts;
                 },

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** Appends pairings, atomically with what they do to the outbox, and starts their reconcilers. Owner thread only. */
 public final class PairingRecorder {
     private static final long INDEX_IDLE_MILLIS = 60_000;
+    private static final long MAX_KEY_HEAP_BYTES = 32 << 20;
+
+    /** Several keys can be paired at once, beside the feed. */
+    private static final int KEY_HEAP_DIVISOR = 8;
 
     public final HeldEmits heldEmits;
 
@@ -68,7 +72,12 @@ public final class PairingRecorder {
         }
         indexExpiryMillis = context.getMonotonicMillis() + INDEX_IDLE_MILLIS;
         return new PairingPlanner(
-                context.store, context.code, index, repair.effects::mayHaveLostAttempt, context.getDueClockMillis());
+                context.store,
+                context.code,
+                index,
+                repair.effects::mayHaveLostAttempt,
+                context.getDueClockMillis(),
+                Math.min(MAX_KEY_HEAP_BYTES, context.options.feedMemoryBytes() / KEY_HEAP_DIVISOR));
     }
 
     /** Returns the number of pairings that this session has recorded. */

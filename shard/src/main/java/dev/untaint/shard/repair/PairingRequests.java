@@ -134,7 +134,8 @@ public final class PairingRequests {
                         .add(call));
         List<EffectPairing> pairings = new ArrayList<>();
         List<Finding> findings = new ArrayList<>();
-        callsByKey.forEach((key, items) -> planner.previewKey(context.info.service(), key, items, pairings, findings));
+        callsByKey.forEach(
+                (key, items) -> planner.previewKey(context.info.service(), key, items::forEach, pairings, findings));
         return new InspectionMessage.PairingsPreviewed(
                 request.inspectionId(), pairings, Finding.sumCounts(findings.stream()));
     }
@@ -259,17 +260,14 @@ public final class PairingRequests {
                         .add(effect.effectId());
             }
         }
-        for (Map.Entry<String, LongSet> entry : idsByKey.entrySet()) {
-            for (EffectPairing pairing : PairingLayout.readPairings(context.store, Table.PAIRED_EMIT, entry.getKey())) {
-                if (byteCount >= FULL_RELEASE_BYTES) {
-                    return step;
-                } else if (pairing.status() == EffectStatus.HELD
-                        && entry.getValue().contains(pairing.getEffectId())) {
-                    step.held.add(pairing);
-                    byteCount += pairing.estimateBytes();
-                }
+        long[] remainingBytes = {FULL_RELEASE_BYTES - byteCount};
+        idsByKey.forEach((key, ids) -> PairingLayout.scanPairings(context.store, Table.PAIRED_EMIT, key, pairing -> {
+            if (remainingBytes[0] > 0 && pairing.status() == EffectStatus.HELD && ids.remove(pairing.getEffectId())) {
+                step.held.add(pairing);
+                remainingBytes[0] -= pairing.estimateBytes();
             }
-        }
+            return remainingBytes[0] > 0 && !ids.isEmpty();
+        }));
         return step;
     }
 

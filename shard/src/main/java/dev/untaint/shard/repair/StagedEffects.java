@@ -109,11 +109,12 @@ final class StagedEffects {
 
     /** Only before the activation. */
     long getAllocatedBytes() {
-        return batchBytes + (long) unexecutedIds.size() * BYTES_PER_ID;
+        return batchBytes + emits.getAllocatedBytes() + (long) unexecutedIds.size() * BYTES_PER_ID;
     }
 
-    /** Writes the full batches and the ids. A background thread calls it, while nothing changes. */
+    /** Writes the full batches, the ids and the emits. A background thread calls it, while nothing changes. */
     void writeTo(SpilledFeed target, SpilledFeed.Writer writer) {
+        emits.writeTo(target, writer);
         for (BatchQueue queue : List.of(irreversible, undecided, large)) {
             long index = queue.writtenCount;
             for (byte[] batch : queue.fullBatches) {
@@ -127,6 +128,7 @@ final class StagedEffects {
 
     /** Frees what {@link #writeTo} has written. */
     void onWritten(SpilledFeed target) {
+        emits.onWritten(target);
         disk = target;
         for (BatchQueue queue : List.of(irreversible, undecided, large)) {
             queue.writtenCount += queue.fullBatches.size();

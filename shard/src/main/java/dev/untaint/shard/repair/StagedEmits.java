@@ -5,6 +5,7 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.CallId;
 import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.repair.FeedItem.EffectItem;
+import dev.untaint.shard.effect.EffectItems;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -12,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class StagedEmits {
     private static final int END_SEPARATOR = 1;
 
     /** A key that has left the feed. A background thread may read its {@code items}. */
-    record TakenKey(String key, boolean mayNeedReconciler, Supplier<List<EffectItem>> items) {}
+    record TakenKey(String key, boolean mayNeedReconciler, EffectItems items) {}
 
     private static final class KeyItems {
         final Map<CallId, byte[]> encodedItems = new LinkedHashMap<>(2);
@@ -103,7 +103,7 @@ final class StagedEmits {
         byte[] prefix = createKey(disk, SpilledFeed.Table.EMITS, key, ITEM_SEPARATOR);
         return Arrays.compareUnsigned(prefix, cursor) >= 0
                 && !takenKeys.contains(key)
-                && !readItems(disk, prefix, prefix, 1).isEmpty();
+                && readFirstItem(disk, prefix, prefix) != null;
     }
 
     boolean mayNeedReconciler(String key) {
@@ -116,15 +116,18 @@ final class StagedEmits {
     }
 
     /** Returns the staged items of {@code key}, for a background thread. */
-    Supplier<List<EffectItem>> peekItems(String key) {
+    EffectItems peekItems(String key) {
         SpilledFeed source = disk;
         if (source != null) {
             byte[] prefix = createKey(source, SpilledFeed.Table.EMITS, key, ITEM_SEPARATOR);
-            return () -> readItems(source, prefix, prefix, Integer.MAX_VALUE);
+            return action -> source.store.scan(prefix, (_, value) -> {
+                action.accept(decodeItem(value));
+                return true;
+            });
         }
         KeyItems items = itemsByKey.get(key);
         List<byte[]> encodedItems = items == null ? List.of() : List.copyOf(items.encodedItems.values());
-        return () -> encodedItems.stream().map(StagedEmits::decodeItem).toList();
+        return action -> encodedItems.forEach(encoded -> action.accept(decodeItem(encoded)));
     }
 
     /** The feed must {@link #containsKey contain} {@code key}. */
@@ -141,12 +144,12 @@ final class StagedEmits {
     /** Returns null if no key is left. */
     @Nullable TakenKey takeNextKey() {
         while (disk != null) {
-            List<EffectItem> next = readItems(disk, disk.createKey(SpilledFeed.Table.EMITS, new byte[0]), cursor, 1);
-            if (next.isEmpty()) {
+            EffectItem next = readFirstItem(disk, disk.createKey(SpilledFeed.Table.EMITS, new byte[0]), cursor);
+            if (next == null) {
                 disk = null;
                 break;
             }
-            String key = next.getFirst().key();
+            String key = next.key();
             TakenKey taken = takenKeys.contains(key) ? null : takeKey(key);
             takenKeys.remove(key);
             cursor = createKey(disk, SpilledFeed.Table.EMITS, key, END_SEPARATOR);
@@ -157,10 +160,10 @@ final class StagedEmits {
         return itemsByKey.isEmpty() ? null : takeKey(itemsByKey.firstEntry().getKey());
     }
 
-    private static List<EffectItem> readItems(SpilledFeed source, byte[] prefix, byte[] firstKey, int maxCount) {
-        List<EffectItem> items = new ArrayList<>();
-        source.store.scanFrom(prefix, firstKey, (_, value) -> items.add(decodeItem(value)) && items.size() < maxCount);
-        return items;
+    private static @Nullable EffectItem readFirstItem(SpilledFeed source, byte[] prefix, byte[] firstKey) {
+        List<EffectItem> items = new ArrayList<>(1);
+        source.store.scanFrom(prefix, firstKey, (_, value) -> !items.add(decodeItem(value)));
+        return items.isEmpty() ? null : items.getFirst();
     }
 
     private static EffectItem decodeItem(byte[] encoded) {

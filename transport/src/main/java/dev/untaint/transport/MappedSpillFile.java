@@ -1,4 +1,4 @@
-package dev.untaint.server.replica;
+package dev.untaint.transport;
 
 import dev.untaint.model.spill.SpillException;
 import dev.untaint.model.spill.SpillFile;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * A memory-mapped file, which the kernel pages out as needed. It is created at the first allocation and unlinked at
  * once, so a crash leaves nothing behind.
  */
-final class MappedSpillFile implements SpillFile {
+public final class MappedSpillFile implements SpillFile {
     private static final Logger LOG = LoggerFactory.getLogger(MappedSpillFile.class);
     private static final int ALIGNMENT_BYTES = 4 << 10;
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10).asReadOnlyBuffer();
@@ -25,7 +25,7 @@ final class MappedSpillFile implements SpillFile {
     private @Nullable FileChannel channel;
     private long fileBytes;
 
-    MappedSpillFile(Path directory) {
+    public MappedSpillFile(Path directory) {
         this.directory = directory;
     }
 
