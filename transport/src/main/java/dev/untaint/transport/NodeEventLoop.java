@@ -66,7 +66,8 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
     private volatile boolean closed;
 
     /**
-     * Outlasts an {@link OutOfMemoryError} outside its tasks, which an embedding server may have caused. A message may have been half read, so it closes all connections, whose peers then repeat what is missing.
+     * Outlasts an {@link OutOfMemoryError} outside its tasks, which an embedding server may have caused. A message may
+     * have been half read, so it closes all connections, whose peers then repeat what is missing.
      */
     private final class RecoveringLoop extends SingleThreadIoEventLoop {
         RecoveringLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory factory) {

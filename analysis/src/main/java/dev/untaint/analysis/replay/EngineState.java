@@ -169,7 +169,10 @@ final class EngineState {
         return countOutstandingItems() >= limits.maxOutstandingItems() || isBackedUp();
     }
 
-    /** Evaluations produce messages, items and revisions of any size, so they wait too while those of earlier ones fill the cache. */
+    /**
+     * Evaluations produce messages, items and revisions of any size, so they wait too while those of earlier ones fill
+     * the cache.
+     */
     private boolean isBackedUp() {
         long taskBytes = tasks.getByteCount() + tasks.getItemCount() * context.memory.getExpectedResultBytes();
         return Math.max(taskBytes, peers.countUntakenBytes()) >= context.memory.getMaxOutputBytes()

@@ -107,8 +107,8 @@ final class Partition {
     }
 
     /**
-     * Takes all input, and then does about {@code maxWork}, which may be 0, unless the engine's output is full. Folds wait once {@code maxItems} need an executor. Returns
-     * the work done.
+     * Takes all input, and then does about {@code maxWork}, which may be 0, unless the engine's output is full. Folds
+     * wait once {@code maxItems} need an executor. Returns the work done.
      */
     long run(long[] changedRequestIds, long maxTimestamp, TimeWindow window, long maxWork, long maxItems) {
         fields.maxFoldedTimestamp = window.getEnd();

@@ -8,7 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * The repairs and containments that were being computed when nodes of one log group ran out of heap. They are durable, so each next leader would start them again, until the group has no majority. Thread-safe.
+ * The repairs and containments that were being computed when nodes of one log group ran out of heap. They are durable,
+ * so each next leader would start them again, until the group has no majority. Thread-safe.
  */
 public final class CrashHistory {
     /** One crash may have had another cause. */

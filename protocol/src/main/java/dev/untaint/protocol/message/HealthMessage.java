@@ -23,7 +23,9 @@ public sealed interface HealthMessage extends Message {
     @Tag(201)
     record ProbeReply(int observerId, int logId, long delayMillis, boolean hasPassedCpuTest) implements HealthMessage {}
 
-    /** A log node tells the other nodes of its group, for each time that it has run out of heap, what it was computing. */
+    /**
+     * A log node tells the other nodes of its group, for each time that it has run out of heap, what it was computing.
+     */
     @Tag(241)
     record Crashes(List<String> workNames) implements HealthMessage {}
 

@@ -13,8 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records in a log node's data directory what it was computing when its heap ran out. The JVM then runs no more Java code, but it runs a shell command, which appends the file of the active work to that of the crashes. A kill or a power loss
- * records nothing. Each line has the heap's size and a name of the {@link dev.untaint.protocol.environment.CrashHistory}. Thread-safe.
+ * Records in a log node's data directory what it was computing when its heap ran out. The JVM then runs no more Java
+ * code, but it runs a shell command, which appends the file of the active work to that of the crashes. A kill or a
+ * power loss records nothing. Each line has the heap's size and a name of the {@link
+ * dev.untaint.protocol.environment.CrashHistory}. Thread-safe.
  */
 public final class CrashFiles {
     private static final Logger LOG = LoggerFactory.getLogger(CrashFiles.class);
@@ -43,7 +45,9 @@ public final class CrashFiles {
         return "-XX:OnOutOfMemoryError=cd \"$(printf '" + path + "')\" && cat " + ACTIVE_NAME + " >>" + CRASHED_NAME;
     }
 
-    /** Returns the work of the latest crashes with a heap at least as large as the present one. Call it at the start. */
+    /**
+     * Returns the work of the latest crashes with a heap at least as large as the present one. Call it at the start.
+     */
     List<String> readCrashes() throws IOException {
         Files.deleteIfExists(directory.resolve(ACTIVE_NAME));
         Path file = directory.resolve(CRASHED_NAME);

@@ -2,7 +2,9 @@ package dev.untaint.shard.effect;
 
 import java.nio.IntBuffer;
 
-/** A FIFO queue of list indexes for each digest, in a {@link Scratch}. No index may be added after the first is taken. */
+/**
+ * A FIFO queue of list indexes for each digest, in a {@link Scratch}. No index may be added after the first is taken.
+ */
 final class DigestQueues {
     static final int NONE = -1;
 

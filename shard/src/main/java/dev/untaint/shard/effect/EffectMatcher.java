@@ -83,7 +83,9 @@ final class EffectMatcher {
         }
     }
 
-    /** It decodes emits only for a tie between two runs. A run is a sorted range of the list, such as one call's emits. */
+    /**
+     * It decodes emits only for a tie between two runs. A run is a sorted range of the list, such as one call's emits.
+     */
     private static IntBuffer sortEmits(Scratch scratch, List<EmitCandidate> emits) {
         LongBuffer timestamps = scratch.allocateLongs(emits.size());
         IntBuffer runs = scratch.allocateInts(emits.size());

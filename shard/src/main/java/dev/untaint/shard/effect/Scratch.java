@@ -11,7 +11,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The working memory for the pairing of one key, which can have any number of effects: the heap up to an allowance, and then a spill file. One thread uses it at a time.
+ * The working memory for the pairing of one key, which can have any number of effects: the heap up to an allowance, and
+ * then a spill file. One thread uses it at a time.
  */
 final class Scratch implements AutoCloseable {
     private final Supplier<SpillFile> files;

@@ -50,7 +50,9 @@ final class EffectPairer {
         int reconciliationCount;
     }
 
-    /** A key whose decisions from {@code nextIndex} on are not queued. Its {@code plan} is present once it has a page. */
+    /**
+     * A key whose decisions from {@code nextIndex} on are not queued. Its {@code plan} is present once it has a page.
+     */
     private record PendingKey(TakenKey taken, @Nullable KeyPlan plan, int nextIndex) {
         PendingKey(TakenKey taken) {
             this(taken, null, 0);

@@ -212,7 +212,8 @@ public final class Calls {
     }
 
     /**
-     * Frees memory, but keeps {@code kept} decoded. A call that has not changed for a while is likely to be final, so its revision is published.
+     * Frees memory, but keeps {@code kept} decoded. A call that has not changed for a while is likely to be final, so
+     * its revision is published.
      */
     public void packOldCalls(@Nullable CallState kept) {
         scope.store.packOldest(kept, data -> {

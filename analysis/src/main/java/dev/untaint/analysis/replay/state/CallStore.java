@@ -445,7 +445,8 @@ public final class CallStore {
     }
 
     /**
-     * Encodes the calls that are not likely to be used soon, and if memory is short all that are not executing, other than {@code kept}. {@code beforePacking} gets each of them.
+     * Encodes the calls that are not likely to be used soon, and if memory is short all that are not executing, other
+     * than {@code kept}. {@code beforePacking} gets each of them.
      */
     @SuppressWarnings("ReferenceEquality")
     public void packOldest(@Nullable CallState kept, Consumer<CallData> beforePacking) {

@@ -14,7 +14,8 @@ public final class KeyState {
     public final KeyFields fields;
 
     /**
-     * The latest encoded revision of each call, as an address in the arena of the {@link CallStore}. It is null until a step from before an engine's repair needs it.
+     * The latest encoded revision of each call, as an address in the arena of the {@link CallStore}. It is null until a
+     * step from before an engine's repair needs it.
      */
     @Nullable Map<CallId, Long> revisions;
 

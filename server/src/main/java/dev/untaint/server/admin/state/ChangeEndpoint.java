@@ -45,7 +45,10 @@ public final class ChangeEndpoint {
     private static final int PAGE_BYTES = 2 << 20;
     private static final int MIN_SHARD_BYTES = 16 << 10;
 
-    /** A page takes no further shard or group beyond this much JSON. The next one starts with those that it has left out. */
+    /**
+     * A page takes no further shard or group beyond this much JSON. The next one starts with those that it has left
+     * out.
+     */
     private static final int FULL_PAGE_BYTES = 16 << 20;
 
     /** The largest record, as read, decoded, turned into its writes, and as text. Its size is not known in advance. */
