@@ -128,4 +128,4 @@ About 8,000 new seeds of `--all-repairs` had two failures. In both, a repair was
 | seed | cause |
 |---|---|
 | 35200874, at `75109696` | The selector named two expired requests, so the refusal was right. `CancellationCheck` had overlooked named ids, and now counts them. |
-| 35320218, at `68367903` | **Open**, as an expected failure in `OpenSeedTest`. The selector is covered. An expired new child of an earlier replay is evaluated, and sees a difference that no request has caused. Probably a fold that starts at an earlier repair's first change checks steps before the covered history. It also fails without the deferred links. |
+| 35320218, at `68367903` | **Fixed**: [an expired new child saw a difference](bugs/expired-new-child-refuses-replay.md). |

@@ -14,6 +14,7 @@ A new child that would still sleep at the cutover is held. That is decided at th
 |---|---|
 | End a new sleep at the predecessor's timestamp plus the duration | That keeps the counter and the shard id, so it often equals another request's timestamp. A tie path for it would have to travel with every reply. A hash of the request's id fills the low bits instead. |
 | Keep `now()` monotonic across calls | Recorded times fall between shards by their skew, so unchanged callees would run again. Only a new sleep's floor crosses calls. |
+| Hold a sleeper in the same pass that removes stopped requests | Its steps had stopped an honest request in 1 of 600 simulator seeds. A pass with sleepers now only holds them. |
 | Leave a step without ops after a sleep unrecorded | A rerun can give it a write, which then has no time but the start of the sleep. For old records, the sleep's duration stands in. |
 
 Revisions of earlier replays keep their orders until their call runs again.

@@ -129,7 +129,7 @@ final class EngineState {
         if (loader.isSearchingMarked()) {
             return loader.searchMarked(this::broadcast);
         } else if (context.endOffset < targetOffset) {
-            long work = loader.scanTail(targetOffset, this::broadcast);
+            long work = loader.scanTail(targetOffset, limits.maxTailRecords(), this::broadcast);
             if (context.endOffset == targetOffset && context.replays) {
                 broadcast(new EngineMessage.HistoryExtended());
             }

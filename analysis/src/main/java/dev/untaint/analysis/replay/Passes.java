@@ -36,9 +36,6 @@ final class Passes {
     /** By pass: the timestamp of its last stop in any group. */
     private final NavigableMap<Integer, Long> lastStops = new TreeMap<>();
 
-    /** By pass: the earliest end of the sleeps for which it has held a new child of this group. */
-    private final NavigableMap<Integer, Long> firstWakeups = new TreeMap<>();
-
     private int sequence;
     private int runningPass = PassDecision.NONE.getNextPass();
     private int invalidPass = Integer.MAX_VALUE;
@@ -61,10 +58,16 @@ final class Passes {
         if (horizon == null) {
             invalidPass = invalidPass < decision.pass() ? invalidPass : Integer.MAX_VALUE;
             lastStops.tailMap(decision.pass()).clear();
-            firstWakeups.tailMap(decision.pass()).clear();
             requests.undoPasses(decision.pass(), onRestored);
+            requests.clearWakeups(onRestored);
             return;
         }
+        if (horizon.equals(PassDecision.HOLD_HORIZON)) {
+            partitions.all.forEach(partition -> partition.scope.sleepers.forEach(
+                    (call, wakeup) -> broadcast.accept(new EngineMessage.Sleeping(call.requestId, wakeup))));
+            return;
+        }
+        requests.clearWakeups(onRestored);
         endOffsets.put(decision.pass(), context.endOffset);
         long lastTimestamp = -1;
         for (Partition partition : partitions.all) {
@@ -75,14 +78,6 @@ final class Passes {
                     broadcast.accept(new EngineMessage.Join(
                             entry.getKey().requestId,
                             new Removal(MemberBatch.STOPPED, stop.reason(), decision.pass())));
-                }
-            }
-            for (Map.Entry<CallState, CallScope.Sleep> entry : partition.scope.sleepers.entrySet()) {
-                CallScope.Sleep sleep = entry.getValue();
-                if (!horizon.isBefore(sleep.start())) {
-                    lastTimestamp = Math.max(lastTimestamp, sleep.start().timestamp());
-                    firstWakeups.merge(decision.pass(), sleep.endTimestamp(), Math::min);
-                    broadcast.accept(new EngineMessage.Sleeping(entry.getKey().requestId, decision.pass()));
                 }
             }
         }
@@ -154,12 +149,8 @@ final class Passes {
                     exactUntil = stop.order();
                 }
             }
-            for (CallScope.Sleep sleep : partition.scope.sleepers.values()) {
-                firstStop = StepOrder.min(firstStop, sleep.start());
-            }
+            firstStop = partition.scope.sleepers.isEmpty() ? firstStop : PassDecision.HOLD_HORIZON;
         }
-        firstWakeups.forEach((pass, timestamp) ->
-                invalidPass = timestamp < context.cutTimestamp ? Math.min(invalidPass, pass) : invalidPass);
         // If all engines are idle, no call will check the remaining guesses, so the pass must go on without them.
         boolean hasGuesses = partitions.all.stream().anyMatch(partition -> partition.scope.fields.hasGuesses());
         return new PassState(firstStop, exactUntil, hasGuesses ? Math.min(invalidPass, runningPass) : invalidPass);

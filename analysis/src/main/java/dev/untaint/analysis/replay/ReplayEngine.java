@@ -34,8 +34,19 @@ public final class ReplayEngine {
     private String refusal = "";
 
     public ReplayEngine(
-            ReplayJob job, History history, Topology topology, Background background, MemoryBudget.Reservation memory) {
-        this(job, history, topology, new Workers(background), memory, EngineLimits.create(memory.getMaxBytes()));
+            ReplayJob job,
+            History history,
+            Topology topology,
+            Background background,
+            MemoryBudget.Reservation memory,
+            int maxTailRecords) {
+        this(
+                job,
+                history,
+                topology,
+                new Workers(background),
+                memory,
+                EngineLimits.create(memory.getMaxBytes(), maxTailRecords));
     }
 
     ReplayEngine(

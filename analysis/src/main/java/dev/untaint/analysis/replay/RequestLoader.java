@@ -36,7 +36,6 @@ import java.util.function.LongConsumer;
  * requests whose status has changed, and the records in the tail of the history. The engine's thread calls it.
  */
 final class RequestLoader {
-    private static final int MAX_TAIL_RECORDS = 8_192;
     private static final int MAX_CANDIDATES_PER_ROUND = 1_024;
     private static final int MAX_REQUESTS_PER_ROUND = 8_192;
 
@@ -151,10 +150,10 @@ final class RequestLoader {
     }
 
     /** Moves the end offset towards {@code toOffset}. The partitions must run next. Returns the work done. */
-    long scanTail(long toOffset, Consumer<EngineMessage.Broadcast> broadcast) {
+    long scanTail(long toOffset, int maxRecords, Consumer<EngineMessage.Broadcast> broadcast) {
         LongArrayList offsets = new LongArrayList();
-        records.reader.findRecords(context.endOffset, toOffset, MAX_TAIL_RECORDS + 1, offsets);
-        context.endOffset = offsets.size() > MAX_TAIL_RECORDS ? offsets.popLong() : toOffset;
+        records.reader.findRecords(context.endOffset, toOffset, maxRecords + 1, offsets);
+        context.endOffset = offsets.size() > maxRecords ? offsets.popLong() : toOffset;
         offsets.forEach((long offset) -> scanRecord(offset, broadcast));
         records.reader.clearCache();
         records.clearLargeRecords();

@@ -32,8 +32,10 @@ import dev.untaint.model.step.StepSink;
 import dev.untaint.model.store.StoredField;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -139,6 +141,12 @@ final class LiveCluster {
 
     /** The start of the retention of the next repair. */
     long retainedFromMillis;
+
+    /** The next repair may lack the records before this time, unless it is 0. */
+    long coveredFromMillis;
+
+    /** The next events of HTTP calls. Any further one is a response. */
+    final Deque<CallOutput> httpEvents = new ArrayDeque<>();
 
     /** False for the records of release 0.3.0, which lack a step without ops after a sleep. */
     boolean recordsWakeups = true;
@@ -304,9 +312,11 @@ final class LiveCluster {
             var kind = call.wait instanceof StepResult.Call
                     ? Suspension.Kind.CALLS
                     : call.wait instanceof StepResult.Sleep ? Suspension.Kind.SLEEP : Suspension.Kind.EXTERNAL;
-            replies = kind == Suspension.Kind.EXTERNAL
-                    ? List.of(new RecordedOutput(Outcome.OK, new byte[] {7}))
-                    : replies;
+            if (kind == Suspension.Kind.EXTERNAL) {
+                CallOutput event =
+                        Objects.requireNonNullElse(httpEvents.poll(), new CallOutput(Outcome.OK, new byte[] {7}));
+                replies = List.of(new RecordedOutput(event.outcome(), event.body()));
+            }
             call.suspensions.add(new Suspension(kind, Digests.digestResult(call.wait), replies));
         }
         var executor = new StepExecutor(

@@ -254,7 +254,7 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
     void passWithTooManyNewChildrenFailsTheRepair() {
         startJobWithForgedPeriod(1, 1_000);
         advanceClock(6);
-        limits = new EngineLimits(1 << 20, 100, 100, 100, 5);
+        limits = new EngineLimits(1 << 20, 100, 100, 100, 100, 5);
 
         TestRepair repair = createReplay();
         repair.runRound(StepOrder.MAX);

@@ -102,6 +102,22 @@ class ReplayEngineTest extends ReplayEngineTestBase {
         assertEquals(new Value.Int(87), getValue("balance"));
     }
 
+    @Test
+    void keepsARequestWhoseHttpCallWasOnlyDeferred() {
+        TestCode.Steps exchange = _ -> new StepResult.Await(_ -> fail("a replay must not send an HTTP request"));
+        define("repeat", exchange, _ -> new StepResult.Sleep(0), exchange, ReplayEngineTestBase::addRate);
+        define("giveUp", exchange, ReplayEngineTestBase::addRate);
+        cluster.httpEvents.add(StepResult.Await.DEFERRED);
+        long repeatedId = run("ada", "repeat");
+        cluster.httpEvents.add(StepResult.Await.LOST);
+        long failedId = run("bob", "giveUp");
+        TestRepair repair = replay();
+
+        assertNull(repair.findRemoval(repeatedId));
+        assertStopped(StopReason.CALL_INTERRUPTED, failedId, repair);
+        assertEquals(new Value.Int(80), getValue("balance"));
+    }
+
     /** The executor's first run checks the original, the second is the rerun, and the third repeats its new path. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})

@@ -163,6 +163,18 @@ class ReplayOrderCasesTest extends ReplayCaseTestBase {
     }
 
     @Test
+    void stepOfAHeldSleeperStopsNoRequest() {
+        define("fixed", (step, _) -> reply(getNumber(step, "status")));
+        sendNewChild();
+        long readerId = run("k", "fixed", "");
+
+        replay();
+
+        assertThat(findStopReason(readerId)).isNull();
+        assertThat(listHeldInputs()).containsExactly("order");
+    }
+
+    @Test
     void revertRunsOnceAChildThatWasReleasedDuringItsRemoval() {
         define("count", (_, _) -> sleep(4), (step, _) -> setNumber(step, "count", getNumber(step, "count") + 1));
         defineOrder(List.of((_, _) -> DONE), List.of((step, _) -> send(step, "k", "count", "", 0)));

@@ -138,7 +138,7 @@ class ReplayPropertyTest {
                     ? Selector.NONE
                     : new Selector("p" + random.nextInt(5), chooseStartMillis(), cluster.nowMillis++, null, null);
             var limits = random.nextBoolean()
-                    ? new EngineLimits(0, 1 + random.nextInt(30), 8, 2, 1_000_000)
+                    ? new EngineLimits(0, 1 + random.nextInt(30), 8, 2, 1 + random.nextInt(10), 1_000_000)
                     : EngineLimits.create(1 << 24);
             TestRepair repair = repairs.createRepair(random.split(), kind, targetEpoch, selector, limits);
             for (int roundCount = random.nextInt(3); roundCount > 0; roundCount--) {

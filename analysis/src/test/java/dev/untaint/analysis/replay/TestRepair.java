@@ -137,7 +137,7 @@ final class TestRepair {
                             selector,
                             cluster.epoch + 1,
                             closures,
-                            0,
+                            cluster.coveredFromMillis,
                             cluster.retainedFromMillis,
                             Long.MAX_VALUE,
                             false,

@@ -7,6 +7,8 @@ import dev.untaint.model.step.CodeStop;
 import dev.untaint.protocol.message.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +24,9 @@ final class ExecutorClient {
     private static final int MAX_SENT_TASKS = 16;
     private static final long MAX_SENT_BYTES = 8 << 20;
     private static final long POLL_MILLIS = 200;
+
+    /** A task that this many owners of its shard in turn have lacked has probably ended the processes before them. */
+    private static final int MAX_LOSS_COUNT = 3;
 
     private record SentTask(ExecutorPayload task, long sentMillis) {}
 
@@ -39,6 +44,10 @@ final class ExecutorClient {
     private final Stamp runId;
     private final Map<Integer, Queue> queues = new TreeMap<>();
     private final Set<CodeStop> codeStops = new LinkedHashSet<>();
+
+    /** The instances of its shard that have lacked each unfinished task. */
+    private final Map<Long, Set<Long>> lossesByTask = new HashMap<>();
+
     private List<ExecutorPayload> results = new ArrayList<>();
     private long timerMillis = Long.MIN_VALUE;
 
@@ -71,6 +80,7 @@ final class ExecutorClient {
         SentTask ended = queue == null ? null : queue.sent.remove(result.taskId());
         if (queue != null && ended != null) {
             queue.sentBytes -= ended.task.content().length;
+            lossesByTask.remove(result.taskId());
             queue.lastResultMillis = term.node.getMonotonicMillis();
             queue.lastTaskMillis = queue.lastResultMillis - ended.sentMillis;
             codeStops.addAll(result.codeStops());
@@ -78,15 +88,28 @@ final class ExecutorClient {
         }
     }
 
-    void onMissingTasks(int shardId, long[] taskIds) {
+    /** Returns why the repair must be refused, or an empty string. */
+    String onMissingTasks(int shardId, StreamMessage.MissingTasks report) {
         Queue queue = queues.get(shardId);
-        for (long taskId : taskIds) {
+        for (long taskId : report.taskIds()) {
             SentTask missing = queue == null ? null : queue.sent.remove(taskId);
             if (queue != null && missing != null) {
                 queue.sentBytes -= missing.task.content().length;
+                Set<Long> instanceIds = lossesByTask.computeIfAbsent(taskId, _ -> new HashSet<>());
+                instanceIds.add(report.instanceId());
+                if (instanceIds.size() >= MAX_LOSS_COUNT) {
+                    return term.state
+                                    .getLayout()
+                                    .getTopology()
+                                    .getShard(shardId)
+                                    .getName() + " has failed " + MAX_LOSS_COUNT + " times while it ran"
+                            + " the same handlers for this repair, which may end its process on the corrected values;"
+                            + " see its log, and correct the handler or use the mode `remove`";
+                }
                 queue.unsent.addFirst(missing.task);
             }
         }
+        return "";
     }
 
     /** Executors share their processes with live calls, so each shard pauses after a task to keep {@code share}. */

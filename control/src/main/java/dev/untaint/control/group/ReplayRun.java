@@ -156,7 +156,12 @@ final class ReplayRun extends TraceRun {
         switch (message) {
             case StreamMessage.RevisionAck acknowledgement -> driver.revisions.onAck(shardId, acknowledgement);
             case StreamMessage.TaskResult result -> driver.executors.onResult(shardId, result);
-            case StreamMessage.MissingTasks missing -> driver.executors.onMissingTasks(shardId, missing.taskIds());
+            case StreamMessage.MissingTasks missing -> {
+                String refusal = driver.executors.onMissingTasks(shardId, missing);
+                if (!refusal.isEmpty()) {
+                    driver.refuse(refusal);
+                }
+            }
         }
         term.loop.requestRun();
     }

@@ -39,6 +39,7 @@ final class ReplayWorker {
     private final RunSetup setup;
     private final TraceJob job;
     private final int group;
+    private final int maxTailRecords;
     private final History history;
     private final Topology topology;
     private final Background background;
@@ -56,6 +57,7 @@ final class ReplayWorker {
         this.job = job;
         this.memory = memory;
         group = term.node.getGroup();
+        maxTailRecords = term.node.maxTailRecords();
         history = term.state.getHistory();
         topology = term.state.getLayout().getTopology();
         background = term.node.environment().background();
@@ -66,7 +68,7 @@ final class ReplayWorker {
         if (closed) {
             return new Result(ReplayOutput.NONE, List.of());
         } else if (engine == null) {
-            engine = new ReplayEngine(createJob(), history, topology, background, memory);
+            engine = new ReplayEngine(createJob(), history, topology, background, memory, maxTailRecords);
         }
         ReplayOutput output = engine.advance(input);
         return new Result(output, encodeRevisions(output.revisions()));

@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  *     passes have removed are restored instead.
  */
 public record PassDecision(int sequence, int pass, @Nullable StepOrder horizon) {
+    /**
+     * The horizon of a pass in which new children sleep beyond the cut. It holds them and removes no request, since
+     * their steps may have caused its stops. Any other decision withdraws those holds.
+     */
+    public static final StepOrder HOLD_HORIZON = StepOrder.MIN;
+
     /** Precedes the first decision. */
     public static final PassDecision NONE = new PassDecision(0, 1, null);
 

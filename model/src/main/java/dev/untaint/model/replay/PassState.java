@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stops of the current pass. It has a meaning only when all engines are idle, and no batch is in transit.
  *
- * @param firstStop the order of the first stop, or {@link StepOrder#MAX}
+ * @param firstStop the order of the first stop, or {@link StepOrder#MAX}, or {@link PassDecision#HOLD_HORIZON}
  * @param exactUntil a later stop may result from an earlier one of a request with missing records
  * @param invalidPass the first pass with a stop that later records have refuted, or
  *     {@link Integer#MAX_VALUE}
@@ -41,6 +41,9 @@ public record PassState(StepOrder firstStop, StepOrder exactUntil, int invalidPa
     public @Nullable PassDecision decideNext(PassDecision previous, StepOrder knownUntil) {
         if (invalidPass != Integer.MAX_VALUE) {
             return new PassDecision(previous.sequence() + 1, invalidPass, null);
+        }
+        if (firstStop.equals(PassDecision.HOLD_HORIZON)) {
+            return new PassDecision(previous.sequence() + 1, previous.getNextPass(), firstStop);
         }
         boolean isFenced = knownUntil.equals(StepOrder.MAX);
         StepOrder recent = isFenced

@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 public interface KeyView {
     Value getValue(String field);
 
+    /**
+     * Precedes each read whose result reaches the service's code. Throws {@link StepException} if the value is not
+     * known. {@code field} is null for all fields, and {@code isComparison} is true for an at_least.
+     */
+    default void checkRead(@Nullable String field, boolean isComparison) {}
+
     /** Returns the position of the field's last write or compensation, or 0 if the field is absent. */
     long getVersion(String field);
 

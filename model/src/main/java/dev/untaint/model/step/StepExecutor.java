@@ -158,7 +158,7 @@ public final class StepExecutor implements StepContext {
     @Override
     public Value get(String field) {
         return runOp(() -> {
-            Value value = readValue(field);
+            Value value = readObservedValue(field, false);
             if (!isBlind(field)) {
                 addOp(createGet(field), fieldNameBytes);
             }
@@ -169,6 +169,7 @@ public final class StepExecutor implements StepContext {
     @Override
     public NavigableMap<String, Value> getAll() {
         return runOp(() -> {
+            key.checkRead(null, false);
             addOp(GET_ALL, 0);
             NavigableMap<String, Value> values = readStoredFields();
             if (ownWrites != null) {
@@ -182,7 +183,7 @@ public final class StepExecutor implements StepContext {
     @Override
     public boolean atLeast(String field, long threshold) {
         return runOp(() -> {
-            Value value = readValue(field);
+            Value value = readObservedValue(field, true);
             boolean result = value.isAtLeast(threshold);
             if (!isBlind(field)) {
                 addOp(new Op.AtLeast(field, threshold, result), fieldNameBytes);
@@ -225,7 +226,7 @@ public final class StepExecutor implements StepContext {
     public void apply(String field, String operation, Value argument) {
         runCommandOp(() -> {
             limits.checkValue(argument);
-            Op.Apply op = applyOperation(field, operation, readValue(field), argument);
+            Op.Apply op = applyOperation(field, operation, readObservedValue(field, false), argument);
             return addWrite(
                     op,
                     (long) Long.BYTES * op.schema().size()
@@ -352,6 +353,14 @@ public final class StepExecutor implements StepContext {
         fieldNameBytes = limits.checkName("field name", field);
         OwnWrite write = ownWrites == null ? null : ownWrites.get(field);
         return write == null ? key.getValue(field) : write.value();
+    }
+
+    private Value readObservedValue(String field, boolean isComparison) {
+        Value value = readValue(field);
+        if (!isBlind(field)) {
+            key.checkRead(field, isComparison);
+        }
+        return value;
     }
 
     private NavigableMap<String, Value> readStoredFields() {

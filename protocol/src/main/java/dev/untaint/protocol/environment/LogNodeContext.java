@@ -16,6 +16,7 @@ import java.util.function.Supplier;
  * @param retentionMillis how long history is kept
  * @param maxClosureSize larger closures are refused
  * @param tracerBudget a closure that needs more memory spills to disk
+ * @param maxTailRecords the new records that a replay reads at a time. No result depends on it.
  */
 public record LogNodeContext(
         int nodeId,
@@ -26,8 +27,11 @@ public record LogNodeContext(
         long retentionMillis,
         long maxClosureSize,
         MemoryBudget tracerBudget,
+        int maxTailRecords,
         ShardAddresses shardAddresses,
         CrashHistory crashes) {
+    public static final int DEFAULT_MAX_TAIL_RECORDS = 8_192;
+
     public LogNodeContext(
             int nodeId,
             Supplier<Topology> topology,
@@ -46,6 +50,7 @@ public record LogNodeContext(
                 retentionMillis,
                 maxClosureSize,
                 tracerBudget,
+                DEFAULT_MAX_TAIL_RECORDS,
                 new ShardAddresses(),
                 new CrashHistory());
     }
@@ -60,6 +65,7 @@ public record LogNodeContext(
                 retentionMillis,
                 maxClosureSize,
                 tracerBudget,
+                maxTailRecords,
                 shardAddresses,
                 crashes);
     }

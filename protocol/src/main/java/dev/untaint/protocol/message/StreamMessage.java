@@ -334,9 +334,9 @@ public sealed interface StreamMessage extends ShardMessage {
     @Tag(134)
     record PollTasks(Stamp runId, long[] taskIds) implements TaskRequest {}
 
-    /** The polled tasks that are not running. */
+    /** The polled tasks that are not running. {@code instanceId} differs after each restart or move of the shard. */
     @Tag(135)
-    record MissingTasks(Stamp runId, long[] taskIds) implements RunMessage {}
+    record MissingTasks(Stamp runId, long instanceId, long[] taskIds) implements RunMessage {}
 
     /**
      * After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}.

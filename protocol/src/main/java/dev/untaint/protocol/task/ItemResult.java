@@ -55,6 +55,10 @@ public sealed interface ItemResult {
     @Tag(5)
     record ValuesNeeded(List<TaskItem.FurtherRead> reads) implements ItemResult {}
 
+    /** The item must be requested again, with a prediction for {@code read} of its rerun. */
+    @Tag(30)
+    record PredictionNeeded(TaskItem.FurtherRead read) implements ItemResult {}
+
     /** The handler has repeated its original, if it has one. {@code execution} is present if a rerun was requested. */
     @Tag(4)
     record CallRun(OriginalOutline outline, @Nullable CallExecution execution) implements ItemResult {}

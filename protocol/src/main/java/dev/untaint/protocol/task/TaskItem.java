@@ -73,7 +73,7 @@ public sealed interface TaskItem {
         }
     }
 
-    /** A read by a later version of a handler, in a step of an original. {@code field} is null for a get_all. */
+    /** A read for which an executor has had no value. {@code field} is null for a get_all. */
     record FurtherRead(int stepIndex, @Nullable String field) {}
 
     /**
@@ -98,6 +98,8 @@ public sealed interface TaskItem {
      * @param input null if it is the original's
      * @param timestamps of the steps that the call has so far
      * @param sleepFloors of those steps; see {@link dev.untaint.model.replay.RerunClock}
+     * @param values in the order of their steps
+     * @param scannedSteps the sorted indexes of the steps in which a field without one of {@code values} is absent
      */
     record Predictions(
             byte @Nullable [] input,
@@ -105,6 +107,7 @@ public sealed interface TaskItem {
             long[] timestamps,
             long[] sleepFloors,
             List<PredictedValue> values,
+            long[] scannedSteps,
             List<PredictedReply> replies) {}
 
     /**

@@ -94,6 +94,7 @@ class ReplayThreadsTest {
                                 new long[0],
                                 new long[0],
                                 List.of(new TaskItem.PredictedValue(0, "rate", new Value.Int(rate), null)),
+                                new long[0],
                                 List.of()))))
                 .toList();
         CompletableFuture<byte[]> result = new CompletableFuture<>();

@@ -252,6 +252,7 @@ class ReplayedHandlersTest {
                         List.of(
                                 new TaskItem.PredictedValue(0, "rate", new Value.Int(80), null),
                                 new TaskItem.PredictedValue(0, "tier", createJson("'PREMIUM'"), null)),
+                        new long[0],
                         List.of()));
         try (NodeEventLoop loop = new NodeEventLoop("test")) {
             var host = new ServiceHost(

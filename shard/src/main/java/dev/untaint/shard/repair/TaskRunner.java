@@ -48,7 +48,9 @@ public final class TaskRunner {
                 long[] missingIds = Arrays.stream(taskIds)
                         .filter(id -> !runningIds.contains(new TaskId(runId, id)))
                         .toArray();
-                context.environment.network().send(leaderNodeId, new StreamMessage.MissingTasks(runId, missingIds));
+                context.environment
+                        .network()
+                        .send(leaderNodeId, new StreamMessage.MissingTasks(runId, context.instanceId, missingIds));
             }
         }
     }

@@ -91,6 +91,7 @@ final class CallReplay implements ItemRun {
             return rerun;
         } else if (repetition == null
                 && rerun.stopReason == null
+                && rerun.findUnknownRead() == null
                 && (original == null || !hasSamePath(original, rerun))) {
             repetition = new CorrectedRun(context, call, version, original, predictions, carried);
             return repetition;
@@ -100,6 +101,13 @@ final class CallReplay implements ItemRun {
 
     @Override
     public ItemResult getResult() {
+        TaskItem.FurtherRead unknownRead = rerun == null ? null : rerun.findUnknownRead();
+        if (unknownRead != null) {
+            return new ItemResult.PredictionNeeded(unknownRead);
+        } else if (repetition != null && repetition.stopReason == StopReason.LIMIT_EXCEEDED) {
+            // It has not shown the code to be nondeterministic, and its stop may depend on a wrong prediction.
+            rerun = repetition;
+        }
         ItemResult result = createResult();
         if (!(result instanceof ItemResult.ValuesNeeded)
                 && (isOutOfMemory(original) || isOutOfMemory(rerun) || isOutOfMemory(repetition))) {

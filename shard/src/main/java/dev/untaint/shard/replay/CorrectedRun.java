@@ -1,5 +1,7 @@
 package dev.untaint.shard.replay;
 
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Op;
@@ -7,6 +9,7 @@ import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem.OperationCall;
 import dev.untaint.model.replay.CallExecution;
+import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.Observations;
 import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.RerunClock;
@@ -16,6 +19,7 @@ import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.Digests;
 import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.KeyView;
+import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.StepExecutor;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.protocol.task.TaskItem;
@@ -29,6 +33,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a handler on the engine's predictions. It ends at the first call whose reply nothing predicts. */
 final class CorrectedRun extends HandlerRun {
+    private static final Codec<ExecutedStep> STEP_CODEC = Codecs.get(ExecutedStep.class);
+
+    /** A record also has the values that its writes replace, so its size is too high an estimate for a large step. */
+    private static final int MAX_ESTIMATED_STEP_BYTES = 64 << 10;
+
+    /** The remainder is for names and ids. */
+    private static final int MAX_RESULT_BYTES = TaskItem.MAX_BYTES - (256 << 10);
+
     private final @Nullable OriginalRun original;
     private final TaskItem.Predictions predictions;
     private final Correspondence correspondence;
@@ -46,6 +58,7 @@ final class CorrectedRun extends HandlerRun {
 
     private long timestamp;
     private long callCount;
+    private long resultBytes;
 
     CorrectedRun(
             ExecutorContext context,
@@ -65,9 +78,18 @@ final class CorrectedRun extends HandlerRun {
         this.predictions = predictions;
         correspondence = new Correspondence(call, original);
         encodings = original == null ? new RecordedEncodings() : original.encodings;
-        key = new PredictedKey(call.key(), predictions.values(), carried);
+        key = new PredictedKey(call.key(), predictions, carried);
         predictions.replies().forEach(reply -> repliesByCallee.put(reply.calleeId(), reply));
         timestamp = predictions.startTimestamp();
+        resultBytes = predictions.input() == null ? 0 : predictions.input().length;
+        if (original != null) {
+            original.suspensions.forEach(suspension -> resultBytes += countInputBytes(suspension));
+        }
+    }
+
+    /** Returns the read at which the run has ended for lack of a value, or null. */
+    TaskItem.@Nullable FurtherRead findUnknownRead() {
+        return key.unknownRead;
     }
 
     /** Returns the result, and passes its writes on to the task's later calls. */
@@ -157,8 +179,14 @@ final class CorrectedRun extends HandlerRun {
         long derivedTimeMillis = clock.endStep(ended.hasReadTime());
         List<OutgoingCall> calls = new ArrayList<>();
         List<Op> restoredOps = encodings.restoreOps(ops);
-        steps.add(Observations.createStep(replies, restoredOps, key, derivedTimeMillis, calls)
-                .withShift(shift));
+        steps.add(createStep(restoredOps, derivedTimeMillis, calls));
+        if (exceedsResult(ended, result)) {
+            // The engine validates what a stopping step has observed, but not a result that it does not get.
+            output = null;
+            stopReason = StopReason.LIMIT_EXCEEDED;
+            restoredOps = encodings.restoreOps(ended.getObservations());
+            steps.set(steps.size() - 1, createStep(restoredOps, derivedTimeMillis, calls));
+        }
         key.closeStep(restoredOps);
         replies = new ArrayList<>();
         if (output != null || stopReason != null) {
@@ -181,6 +209,31 @@ final class CorrectedRun extends HandlerRun {
         } else if (result instanceof StepResult.Await) {
             repeatExchange(result);
         }
+    }
+
+    private ExecutedStep createStep(List<Op> ops, long derivedTimeMillis, List<OutgoingCall> calls) {
+        return Observations.createStep(replies, ops, key, derivedTimeMillis, calls)
+                .withShift(shift);
+    }
+
+    /** Counts the last of {@link #steps}, and returns whether the item's result has no capacity for it. */
+    private boolean exceedsResult(StepExecutor ended, @Nullable StepResult result) {
+        ExecutedStep step = steps.getLast();
+        if (ended.getRecordBytes() > MAX_ESTIMATED_STEP_BYTES) {
+            resultBytes += STEP_CODEC.encode(step).length;
+        } else {
+            resultBytes += ended.getRecordBytes();
+            step.observedFields().forEach(observed -> resultBytes += Limits.getValueBytes(observed.value()));
+            step.replies().forEach(reply -> resultBytes += reply.body().length);
+        }
+        resultBytes += (output == null ? 0 : output.body().length) + countInputBytes(result);
+        return resultBytes > MAX_RESULT_BYTES;
+    }
+
+    private static long countInputBytes(@Nullable StepResult result) {
+        return result instanceof StepResult.Call(List<CallTarget> targets)
+                ? targets.stream().mapToLong(target -> target.input().length).sum()
+                : 0;
     }
 
     private void setShift(int originalIndex, long sleepMillis) {

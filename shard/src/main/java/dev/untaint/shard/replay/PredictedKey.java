@@ -1,11 +1,14 @@
 package dev.untaint.shard.replay;
 
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.KeyView;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.RecordedStep;
+import dev.untaint.model.step.StepException;
 import dev.untaint.protocol.task.TaskItem;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +17,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The key that the steps of a rerun see. Where the engine has predicted no value, it guesses one. All reads of a step
- * see one state, since the engine validates only what a field had before the step.
+ * The key that the steps of a rerun see. Where the engine has predicted no value, it takes one that the call has seen
+ * in another step or in its original. Without any, the step fails, and the engine is asked: the service's code may
+ * loop or exhaust its process's heap on a value that the field has never had. All reads of a step see one state, since
+ * the engine validates only what a field had before the step.
  */
 final class PredictedKey implements KeyView {
     private final String key;
@@ -30,19 +35,36 @@ final class PredictedKey implements KeyView {
     /** What the running step has got for fields without a prediction. */
     private final Map<String, Value> guesses = new HashMap<>();
 
+    /** The first read that has had no value. */
+    volatile TaskItem.@Nullable FurtherRead unknownRead;
+
+    private final long[] scannedSteps;
     private @Nullable RecordedStep recorded;
+    private List<Op> recordedOps = List.of();
+    private int stepIndex;
+
+    /** By each field of the first {@link #indexedOpCount} recorded ops. */
+    private final Map<String, Boolean> isOnlyCompared = new HashMap<>();
+
+    private int indexedOpCount;
+    private boolean hasRecordedScan;
     private boolean scanned;
     private int predictionIndex;
     private long timestamp;
 
-    /** {@code predictions} are in the order of their steps. */
-    PredictedKey(String key, List<TaskItem.PredictedValue> predictions, CarriedWrites carried) {
+    PredictedKey(String key, TaskItem.Predictions predicted, CarriedWrites carried) {
         this.key = key;
-        this.predictions = predictions;
+        predictions = predicted.values();
+        scannedSteps = predicted.scannedSteps();
         this.carried = carried;
     }
 
-    void openStep(int stepIndex, long stepTimestamp, TaskItem.@Nullable OriginalStep original) {
+    void openStep(int index, long stepTimestamp, TaskItem.@Nullable OriginalStep original) {
+        stepIndex = index;
+        isOnlyCompared.clear();
+        indexedOpCount = 0;
+        hasRecordedScan = false;
+        recordedOps = original == null ? List.of() : original.ops();
         timestamp = stepTimestamp;
         recorded = original == null ? null : new RecordedStep(original.ops(), original.observedFields());
         stepPredictions.forEach((field, prediction) -> earlierValues.put(field, prediction.before()));
@@ -95,6 +117,36 @@ final class PredictedKey implements KeyView {
         return guesses.computeIfAbsent(field, _ -> scanned ? Value.ABSENT : guessValue(field, own));
     }
 
+    @Override
+    public void checkRead(@Nullable String field, boolean isComparison) {
+        if (field == null ? Arrays.binarySearch(scannedSteps, stepIndex) < 0 : !isKnown(field, isComparison)) {
+            unknownRead = new TaskItem.FurtherRead(stepIndex, field);
+            throw new StepException(Outcome.UNAVAILABLE, "the replay runs the step again with the field's value");
+        }
+    }
+
+    /** The original of an at_least has only some value with its result. */
+    private boolean isKnown(String field, boolean isComparison) {
+        CarriedWrites.Write own = ownWrites.get(field);
+        return stepPredictions.containsKey(field)
+                || earlierValues.containsKey(field)
+                || (own != null && !own.isAdd())
+                || (scannedSteps.length > 0 && scannedSteps[0] <= stepIndex)
+                || isRecorded(field, isComparison);
+    }
+
+    private boolean isRecorded(String field, boolean isComparison) {
+        for (; indexedOpCount < recordedOps.size(); indexedOpCount++) {
+            Op op = recordedOps.get(indexedOpCount);
+            hasRecordedScan |= op instanceof Op.GetAll;
+            if (op instanceof Op.FieldOp used) {
+                isOnlyCompared.merge(used.field(), op instanceof Op.AtLeast, Boolean::logicalAnd);
+            }
+        }
+        Boolean isCompared = isOnlyCompared.get(field);
+        return hasRecordedScan || (isCompared != null && (isComparison || !isCompared));
+    }
+
     private Value guessValue(String field, CarriedWrites.@Nullable Write own) {
         if (own != null) {
             return own.actual();
@@ -107,7 +159,6 @@ final class PredictedKey implements KeyView {
         return 0;
     }
 
-    /** For a step that is known to scan its key, the engine predicts every present field. */
     @Override
     public NavigableMap<String, Value> getAll(Limits limits) {
         NavigableMap<String, Value> values = new TreeMap<>(guesses);

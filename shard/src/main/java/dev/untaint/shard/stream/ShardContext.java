@@ -11,6 +11,9 @@ import java.util.Map;
 
 /** What lasts as long as the process, across the {@link SessionScope sessions} of its stream. */
 public final class ShardContext {
+    /** Differs after each restart or move of the shard. */
+    public final long instanceId;
+
     public final ShardInfo info;
 
     public final ShardOptions options;
@@ -51,6 +54,7 @@ public final class ShardContext {
         group = new GroupLink(environment.network(), info.group());
         // A random start keeps a late answer to an earlier process from matching a question of this one.
         lastMessageId = environment.random().nextLong() >>> 9;
+        instanceId = lastMessageId;
     }
 
     public boolean ownsKey(String key) {

@@ -6,14 +6,19 @@ import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.selector.Selector;
+import dev.untaint.protocol.message.StreamMessage;
+import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.HeapShortage;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An operation runs out of memory while a repair computes a clean value, and then has enough. */
+/** A service's code runs out of memory while a repair computes a clean value. */
 class HeapShortageTest {
     private final Scenario scenario = new Scenario();
 
@@ -25,6 +30,37 @@ class HeapShortageTest {
     @Test
     void replayResumesByItself() {
         assertRepairResumes(RepairKind.REPLAY);
+    }
+
+    @Test
+    void taskThatEndsItsProcessEachTimeRefusesTheReplay() {
+        scenario.runCommand(FORGER, A, Scenario.set(99));
+        scenario.runCommand(USER, A, Scenario.GET);
+        scenario.runFor(10);
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(
+                        RepairKind.REPLAY,
+                        now -> new Selector(FORGER, 0, now, null, null),
+                        0,
+                        List.of(),
+                        false,
+                        _ -> {});
+        for (int count = 0; count < 3; count++) {
+            var results = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.TaskResult);
+            results.waitForMessage();
+            scenario.getShard(A).getProcess().crash();
+            results.discard();
+            scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+        }
+        scenario.runFor(10_000);
+
+        assertThat(scenario.getCluster().getDurableState().getRepairs())
+                .singleElement()
+                .extracting(Repair::state)
+                .isInstanceOfSatisfying(
+                        Repair.Cancelled.class,
+                        state -> assertThat(state.reason()).contains("has failed 3 times"));
     }
 
     private void assertRepairResumes(RepairKind kind) {

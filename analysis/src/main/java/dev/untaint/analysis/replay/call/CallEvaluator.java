@@ -7,6 +7,7 @@ import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.MemberBatch;
@@ -162,9 +163,14 @@ final class CallEvaluator {
         }
     }
 
-    private static @Nullable Difference findDifference(CallData data) {
+    /** An earlier replay's step can outlast the records of what it has read. No repair changes a value back there. */
+    private @Nullable Difference findDifference(CallData data) {
         for (int index = 0; index < data.placed.size(); index++) {
-            KeyFields.FieldDifference found = data.fields.findDifference(data.placed.get(index));
+            PlacedStep step = data.placed.get(index);
+            boolean hasExpired = step.step() != null
+                    && Timestamps.getTimeMillis(step.site().order().timestamp())
+                            < context.job.trace().coveredFromMillis();
+            KeyFields.FieldDifference found = hasExpired ? null : data.fields.findDifference(step);
             if (found != null) {
                 return found.toDifference(index);
             }
@@ -292,11 +298,7 @@ final class CallEvaluator {
             StepOrder order = walk.schedule.orders.isEmpty() ? data.getStart() : walk.getNextOrder();
             scope.stops.put(data.call, new CallScope.Stop(order, reason, false));
         } else if (walk.result == StepWalk.Result.SLEEPING) {
-            scope.sleepers.put(
-                    data.call,
-                    new CallScope.Sleep(
-                            walk.schedule.orders.get(walk.validCount - 1),
-                            walk.getNextOrder().timestamp()));
+            scope.sleepers.put(data.call, walk.getNextOrder().timestamp());
         }
         // A watch replaces the previous one directly, so that an equal one causes no fold and no further evaluation.
         PlacedStep watch = reason == null ? null : walk.createWatch();

@@ -44,8 +44,8 @@ public final class CallScope {
      */
     public record Stop(StepOrder order, StopReason reason, boolean isOrphan) {}
 
-    /** A sleep of a new child request that lasts beyond the cut. Like a stop, it counts once its pass ends. */
-    public record Sleep(StepOrder start, long endTimestamp) {}
+    /** The timestamps at which a new child starts, and at which its sleep beyond the cut ends. */
+    record Sleep(long dueTimestamp, long wakeTimestamp) {}
 
     private record QueuedCall(long timestamp, CallState call) implements Comparable<QueuedCall> {
         @Override
@@ -61,7 +61,12 @@ public final class CallScope {
     public final List<EngineMessage> outbox = new ArrayList<>();
     public final List<PendingItem> items = new ArrayList<>();
     public final Map<CallState, Stop> stops = new LinkedHashMap<>();
-    public final Map<CallState, Sleep> sleepers = new LinkedHashMap<>();
+
+    /** The calls of new children that sleep beyond the cut, until when. Like stops, they count once their pass ends. */
+    public final Map<CallState, Long> sleepers = new LinkedHashMap<>();
+
+    /** The roots of the new children that any pass has held for a sleep that has not ended. */
+    final Map<CallState, Sleep> sleepingRoots = new LinkedHashMap<>();
 
     /** The roots of the new children that are not due yet, with their due timestamps. */
     final Map<CallState, Long> heldRoots = new LinkedHashMap<>();

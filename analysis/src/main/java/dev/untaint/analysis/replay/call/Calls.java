@@ -136,6 +136,15 @@ public final class Calls {
     /** Evaluates the held children that are due before the new cut, and the calls that may wake before it. */
     public void onCutMoved() {
         scope.sleepers.keySet().forEach(scope::schedule);
+        scope.sleepingRoots.entrySet().removeIf(root -> {
+            boolean wakes = root.getValue().wakeTimestamp() < scope.context.cutTimestamp;
+            if (wakes) {
+                scope.refutedTimestamp =
+                        Math.min(scope.refutedTimestamp, root.getValue().dueTimestamp());
+                scope.schedule(root.getKey());
+            }
+            return wakes;
+        });
         scope.heldRoots.forEach((call, dueTimestamp) -> {
             if (dueTimestamp < scope.context.cutTimestamp) {
                 scope.schedule(call);

@@ -30,10 +30,7 @@ final class ChildRoots {
         long id = data.call.requestId;
         SendBinding received = data.links.sendBinding;
         EngineMessage.Sent announced = data.links.announced;
-        if (received == null
-                && announced == null
-                && !scope.requests.isCandidate(id)
-                && !scope.requests.isSleeping(id)) {
+        if (received == null && announced == null && !scope.requests.isCandidate(id) && !isSleeping(data)) {
             return;
         }
         ChildBinding binding = data.findChildBinding();
@@ -49,10 +46,15 @@ final class ChildRoots {
             scope.outbox.add(sent);
         }
         data.links.announced = sent;
-        if (binding != null && status == ChildStatus.HELD && !scope.requests.isSleeping(id)) {
+        if (binding != null && status == ChildStatus.HELD && !isSleeping(data)) {
             scope.heldRoots.put(data.call, binding.getDueOrder().timestamp());
         } else {
             scope.heldRoots.remove(data.call);
+        }
+        if (binding != null && isSleeping(data)) {
+            scope.sleepingRoots.put(
+                    data.call,
+                    new CallScope.Sleep(binding.getDueOrder().timestamp(), scope.requests.getWakeTimestamp(id)));
         }
         if (binding != null && status == ChildStatus.DUE && sent.existed()) {
             scope.provisionalRoots.merge(data.call, binding.getDueOrder().timestamp(), Math::min);
@@ -86,7 +88,7 @@ final class ChildRoots {
                     + " or more new child requests without a delay; use the mode `remove`");
         }
         boolean isHeld = binding.getDueOrder().timestamp() >= scope.context.cutTimestamp
-                || scope.requests.isSleeping(data.call.requestId)
+                || isSleeping(data)
                 || (data.findBaseExecution() == null && scope.context.mayHaveBeenHeld(binding));
         return isHeld ? ChildStatus.HELD : ChildStatus.DUE;
     }
@@ -99,6 +101,11 @@ final class ChildRoots {
                 && received != null
                 && Ids.isDerived(request.id())
                 && (selector.test(request) || selector.test(received.binding().toSelectable(request)));
+    }
+
+    private boolean isSleeping(CallData root) {
+        long wakeTimestamp = scope.requests.getWakeTimestamp(root.call.requestId);
+        return wakeTimestamp != 0 && wakeTimestamp >= scope.context.cutTimestamp;
     }
 
     private boolean hasStarted(CallData data) {

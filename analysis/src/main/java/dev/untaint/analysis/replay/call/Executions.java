@@ -4,11 +4,9 @@ import dev.untaint.analysis.replay.access.Access;
 import dev.untaint.analysis.replay.access.StepAccesses;
 import dev.untaint.analysis.replay.field.StepSite;
 import dev.untaint.analysis.replay.message.CallBinding;
-import dev.untaint.analysis.replay.message.CallReport;
 import dev.untaint.analysis.replay.read.KeyName;
 import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.state.CallData;
-import dev.untaint.analysis.replay.state.CallLinks;
 import dev.untaint.analysis.replay.state.CallState;
 import dev.untaint.analysis.replay.state.KeyState;
 import dev.untaint.analysis.replay.state.Original;
@@ -21,7 +19,6 @@ import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.Observations;
 import dev.untaint.model.replay.OriginalOutline;
 import dev.untaint.model.replay.StepOrder;
-import dev.untaint.model.replay.StepShift;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.Limits;
 import dev.untaint.protocol.task.ItemResult;
@@ -41,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests the runs of handlers from the executors, and takes their results. */
 final class Executions {
-    /** After this many results that were not valid, a call gets exactly the values that the engine has. */
-    private static final int MAX_CARRIED_MISSES = 2;
-
     /** A handler that needs further values this often may choose its fields at random. */
     private static final int MAX_FURTHER_READ_ROUNDS = 64;
 
@@ -113,15 +107,21 @@ final class Executions {
         if (reruns && data.invalid) {
             data.fields.startBatches(data.placed);
         }
-        requestRun(data, reruns, 0, 1);
+        requestRun(data, reruns, 0, 1, List.of());
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void requestRun(CallData data, boolean reruns, int round, int attempt) {
+    private void requestRun(
+            CallData data, boolean reruns, int round, int attempt, List<TaskItem.FurtherRead> askedReads) {
+        if (!data.original.exists && data.findChangedInput() == null) {
+            // Its caller or sender has retracted it while the previous task ran.
+            onResult(data, data.original, 0, new ItemResult.Skipped());
+            return;
+        }
         CallBinding binding = data.links.binding;
         KeyName key = data.fields.name;
         TaskItem.RecordedCall recorded = data.original.exists ? describeOriginal(data) : null;
-        TaskItem.Predictions predictions = reruns ? createPredictions(data) : null;
+        TaskItem.Predictions predictions = reruns ? Predictor.createPredictions(scope.context, data, askedReads) : null;
         boolean mayBeLink = predictions != null && !predictions.values().isEmpty();
         byte[] item = scope.fields.encode(
                 TaskItem.CODEC,
@@ -150,10 +150,17 @@ final class Executions {
                 if (result instanceof ItemResult.ValuesNeeded(var reads) && original == data.original) {
                     data.furtherReads = Stream.concat(data.furtherReads.stream(), reads.stream())
                             .toList();
-                    requestRun(data, reruns, round + 1, attempt);
+                    requestRun(data, reruns, round + 1, attempt, askedReads);
+                } else if (result instanceof ItemResult.PredictionNeeded(var read) && original == data.original) {
+                    requestRun(
+                            data,
+                            reruns,
+                            round,
+                            attempt,
+                            Stream.concat(askedReads.stream(), Stream.of(read)).toList());
                 } else if (result instanceof ItemResult.OutOfMemory failure) {
                     if (attempt < ItemResult.OutOfMemory.MAX_ATTEMPTS && original == data.original) {
-                        requestRun(data, reruns, round, attempt + 1);
+                        requestRun(data, reruns, round, attempt + 1, askedReads);
                     } else {
                         onResult(data, original, replyDigest, failure.toStop());
                     }
@@ -273,65 +280,5 @@ final class Executions {
             }
         }
         return values;
-    }
-
-    /** Predicts the fields that the call's last execution and its original have used, at the orders of their steps. */
-    private TaskItem.Predictions createPredictions(CallData data) {
-        List<ExecutedStep> steps = data.getSteps(data.rerun != null ? data.rerun : data.findBaseExecution());
-        StepSchedule schedule = new StepSchedule(scope.context, data, steps);
-        List<StepOrder> orders = schedule.orders;
-        List<TaskItem.PredictedValue> values = new ArrayList<>();
-        long[] timestamps = new long[steps.size()];
-        for (int index = 0; index < steps.size(); index++) {
-            timestamps[index] = orders.get(index).timestamp();
-            LoadedRecord record = data.original.findRecord(
-                    StepShift.getOriginalIndex(steps.get(index).shift(), index));
-            StepSite site = data.getSite(index, orders.get(index));
-            Map<String, Value> before = new LinkedHashMap<>(4);
-            predictValues(data, site, steps.get(index).ops(), before);
-            predictValues(data, site, record == null ? List.of() : record.ops, before);
-            for (Map.Entry<String, Value> field : before.entrySet()) {
-                values.add(new TaskItem.PredictedValue(
-                        index,
-                        field.getKey(),
-                        field.getValue(),
-                        data.missCount >= MAX_CARRIED_MISSES
-                                ? null
-                                : data.fields.predictValueAfter(
-                                        field.getKey(), field.getValue(), data.findPlaced(index))));
-            }
-        }
-        List<TaskItem.PredictedReply> replies = new ArrayList<>();
-        for (CallLinks.Callee callee : data.links.callees.values()) {
-            CallReport report = callee.report();
-            if (report != null && report.state() == CallReport.State.REPLIED) {
-                replies.add(new TaskItem.PredictedReply(
-                        callee.calleeId(), report.output(), report.end().timestamp(), report.callCount()));
-            }
-        }
-        return new TaskItem.Predictions(
-                data.findChangedInput(),
-                data.getStart().timestamp(),
-                timestamps,
-                schedule.sleepFloors,
-                values,
-                replies);
-    }
-
-    private static void predictValues(CallData data, StepSite site, List<Op> ops, Map<String, Value> values) {
-        boolean scans = Observations.findWrittenBeforeScan(ops) != null;
-        if (scans) {
-            values.putAll(new SiteView(data.fields, site, true).getAll(Limits.DEFAULTS));
-        }
-        // In the first run, the executor guesses a value with the results of the recorded at_leasts.
-        boolean isRecorded = data.rerun == null && data.revision == null && site.record() != null;
-        for (Op op : ops) {
-            boolean isCountable = op instanceof Op.Add || (isRecorded && op instanceof Op.AtLeast);
-            if (op instanceof Op.FieldOp used
-                    && !(op instanceof Op.Put)
-                    && (scans || !isCountable || !data.fields.isCounted(used.field(), site))) {
-                values.computeIfAbsent(used.field(), field -> data.fields.getValue(field, site));
-            }
-        }
     }
 }

@@ -92,9 +92,9 @@ public sealed interface EngineMessage {
     @Tag(10)
     record Join(long requestId, Removal removal) implements RequestUpdate {}
 
-    /** In {@code pass}, the new child request sleeps beyond the cut, so later passes hold it. */
+    /** The new child request is held while the cut is not after {@code wakeTimestamp}. */
     @Tag(30)
-    record Sleeping(long requestId, int pass) implements RequestUpdate {}
+    record Sleeping(long requestId, long wakeTimestamp) implements RequestUpdate {}
 
     /**
      * Whether the corrected history has the child request.

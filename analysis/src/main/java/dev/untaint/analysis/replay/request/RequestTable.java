@@ -9,6 +9,7 @@ import dev.untaint.model.replay.HandlerVersion;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StopReason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -35,13 +36,14 @@ public final class RequestTable {
         boolean needsSender;
 
         /** That of its {@link EngineMessage.Sleeping}, or 0. */
-        int sleepingPass;
+        long wakeTimestamp;
     }
 
     public final EmitTable emits;
 
     private final ReplayContext context;
     private final long[] candidateIds;
+    private final LongLinkedOpenHashSet sleepingIds = new LongLinkedOpenHashSet();
     private long dueChildCount;
     private final Long2ObjectOpenHashMap<Status> statuses = new Long2ObjectOpenHashMap<>();
 
@@ -74,14 +76,13 @@ public final class RequestTable {
     /** Returns whether the sender of a child request must bind it, even if its send is unchanged. */
     public boolean needsSender(long requestId) {
         Status status = statuses.get(requestId);
-        return (status != null && (status.needsSender || status.join != null || status.sleepingPass != 0))
-                || isCandidate(requestId);
+        return (status != null && (status.needsSender || status.join != null)) || isCandidate(requestId);
     }
 
-    /** Returns whether a pass has found that the new child request would still sleep at the cut. */
-    public boolean isSleeping(long requestId) {
+    /** Returns the end of the sleep for which a pass has held the new child request, or 0. */
+    public long getWakeTimestamp(long requestId) {
         Status status = statuses.get(requestId);
-        return status != null && status.sleepingPass != 0;
+        return status == null ? 0 : status.wakeTimestamp;
     }
 
     /** Returns whether a cutover has aborted the request, or this one will, and nothing else has removed it since. */
@@ -212,7 +213,9 @@ public final class RequestTable {
                 return true;
             }
             case EngineMessage.Sleeping sleeping -> {
-                status.sleepingPass = sleeping.pass();
+                status.wakeTimestamp = Math.max(status.wakeTimestamp, sleeping.wakeTimestamp());
+                status.needsSender = true;
+                sleepingIds.add(id);
                 return true;
             }
             case EngineMessage.LoadSender _ -> {
@@ -239,7 +242,7 @@ public final class RequestTable {
         return removal.stopReason() == null ? -1 : removal.stopReason().ordinal();
     }
 
-    /** Takes back the decisions of {@code firstPass} and all later passes, and passes their requests to {@code action}. */
+    /** Takes back the joins of {@code firstPass} and all later passes, and passes their requests to {@code action}. */
     public void undoPasses(int firstPass, LongConsumer action) {
         statuses.long2ObjectEntrySet().fastForEach(entry -> {
             Status status = entry.getValue();
@@ -247,11 +250,16 @@ public final class RequestTable {
                 status.join = null;
                 action.accept(entry.getLongKey());
             }
-            if (status.sleepingPass >= firstPass) {
-                status.sleepingPass = 0;
-                action.accept(entry.getLongKey());
-            }
         });
+    }
+
+    /** Takes back each {@link EngineMessage.Sleeping}, and passes its request to {@code action}. */
+    public void clearWakeups(LongConsumer action) {
+        sleepingIds.forEach((long id) -> {
+            statuses.get(id).wakeTimestamp = 0;
+            action.accept(id);
+        });
+        sleepingIds.clear();
     }
 
     public long getAllocatedBytes() {

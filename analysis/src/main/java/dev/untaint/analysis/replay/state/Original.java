@@ -97,10 +97,22 @@ public final class Original {
         Suspension start = index == 0 ? null : ends[index - 1];
         List<RecordedOutput> replies = start == null ? List.of() : start.replies();
         for (RecordedOutput reply : replies) {
-            interrupted |= isInterruption(reply);
+            interrupted |= isInterruption(reply) && !isRepeated(index - 1);
         }
         LoadedRecord record = recordsByStep[index];
         return new ExecutedStep(replies, record == null ? List.of() : record.ops, List.of(), 0, 0, calls);
+    }
+
+    /** Returns whether the step ends with an HTTP call that is made again, as after a handover or a lost response. */
+    private boolean isRepeated(int stepIndex) {
+        Suspension end = ends[stepIndex];
+        int nextIndex = stepIndex + (stepIndex + 2 < ends.length && followsSleep(stepIndex + 2) ? 2 : 1);
+        Suspension next = ends[nextIndex];
+        return end != null
+                && next != null
+                && end.kind() == Suspension.Kind.EXTERNAL
+                && next.kind() == Suspension.Kind.EXTERNAL
+                && next.digest() == end.digest();
     }
 
     /** Such a reply does not come from the callee. */

@@ -26,6 +26,7 @@ import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.ServiceCode;
 import dev.untaint.model.step.StepDriver;
 import dev.untaint.model.topology.Topology;
+import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.handler.HandlerScheduler;
 import dev.untaint.runtime.handler.ServiceHost;
@@ -176,7 +177,12 @@ final class ReplayGroups {
             run.groups.add(new Group(
                     pool,
                     new ReplayEngine(
-                            job, history, topology, pool, new MemoryBudget(BUDGET_MIB << 20).createReservation()),
+                            job,
+                            history,
+                            topology,
+                            pool,
+                            new MemoryBudget(BUDGET_MIB << 20).createReservation(),
+                            LogNodeContext.DEFAULT_MAX_TAIL_RECORDS),
                     history.getEndOffset()));
         }
         try (NodeEventLoop loop = new NodeEventLoop("replay")) {

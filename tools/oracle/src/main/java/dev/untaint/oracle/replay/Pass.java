@@ -101,7 +101,8 @@ final class Pass {
     /** The new children that an earlier pass has found sleeping at the cutover. */
     private final LongSet heldSleeperIds = new LongOpenHashSet();
 
-    private long firstSleeperId = RequestIds.NONE;
+    /** Those that this pass finds. */
+    private final LongSet sleeperIds = new LongOpenHashSet();
 
     Pass(Setup setup, boolean isReplay, RemovedRequests removed, @Nullable StepListener listener) {
         this(setup, isReplay, removed, listener, new State(setup.evaluator));
@@ -142,8 +143,8 @@ final class Pass {
     /** Returns the first pass in which no new child sleeps at the cutover. */
     Pass run() {
         Pass pass = run(setup.originals.listRootRequests());
-        while (pass.firstSleeperId != RequestIds.NONE) {
-            heldSleeperIds.add(pass.firstSleeperId);
+        while (!pass.sleeperIds.isEmpty()) {
+            heldSleeperIds.addAll(pass.sleeperIds);
             pass = new Pass(setup, isReplay, removed, listener);
             pass.heldSleeperIds.addAll(heldSleeperIds);
             pass.run(setup.originals.listRootRequests());
@@ -161,8 +162,8 @@ final class Pass {
             });
             runWaitingCalls(Order.LAST);
             applyPinnedWrites(_ -> true);
-            if (isScoped && firstSleeperId != RequestIds.NONE) {
-                throw new IllegalStateException("the new child " + firstSleeperId + " sleeps at the cutover");
+            if (isScoped && !sleeperIds.isEmpty()) {
+                throw new IllegalStateException("the new children " + sleeperIds + " sleep at the cutover");
             }
             return this;
         } finally {
@@ -191,8 +192,8 @@ final class Pass {
                 aborted != null && request.original == null ? createRun(aborted).original : request.original;
         if (original != null) {
             return wakeOrder.isAfter(original.lastOrder) ? original.lastOrder : wakeOrder;
-        } else if (wakeOrder.epoch() >= setup.epoch && firstSleeperId == RequestIds.NONE) {
-            firstSleeperId = request.request.id();
+        } else if (wakeOrder.epoch() >= setup.epoch) {
+            sleeperIds.add(request.request.id());
         }
         return wakeOrder;
     }
@@ -291,9 +292,7 @@ final class Pass {
     }
 
     private void runWaitingCalls(Order end) {
-        while (firstSleeperId == RequestIds.NONE
-                && !waitingCalls.isEmpty()
-                && end.isAfter(waitingCalls.element().order)) {
+        while (!waitingCalls.isEmpty() && end.isAfter(waitingCalls.element().order)) {
             Waiting next = waitingCalls.remove();
             state.advanceTo(next.order);
             applyPinnedWrites(next.order::isAfter);
@@ -326,7 +325,9 @@ final class Pass {
             CallRun call = readyCalls.pop();
             Order order = call.findOrder(now);
             if (order != null && order.isAfter(now)) {
-                waitingCalls.add(new Waiting(order, call));
+                if (order.epoch() < setup.epoch || call.getRequest().original != null) {
+                    waitingCalls.add(new Waiting(order, call));
+                }
             } else {
                 call.runStep(now);
             }

@@ -14,8 +14,10 @@ import dev.untaint.model.step.ServiceCode;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.ClusterClock;
+import dev.untaint.protocol.environment.CrashHistory;
 import dev.untaint.protocol.environment.Environment;
 import dev.untaint.protocol.environment.LogNodeContext;
+import dev.untaint.protocol.environment.ShardAddresses;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.Shard;
 import dev.untaint.simulator.environment.Checkpoint;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class Cluster {
     private static final long MAX_CLOSURE_SIZE = 1_000_000;
     private static final long TRACER_BUDGET_BYTES = 1L << 40;
+
+    /** A run has few records, so only a low limit makes a replay read them in pieces. */
+    private static final List<Integer> TAIL_RECORD_COUNTS = List.of(LogNodeContext.DEFAULT_MAX_TAIL_RECORDS, 1, 7);
 
     private final EventQueue events;
     private final ClusterOptions options;
@@ -143,7 +148,10 @@ public final class Cluster {
                 clock,
                 retentionMillis,
                 MAX_CLOSURE_SIZE,
-                new MemoryBudget(TRACER_BUDGET_BYTES, spillFiles));
+                new MemoryBudget(TRACER_BUDGET_BYTES, spillFiles),
+                TAIL_RECORD_COUNTS.get(Math.floorMod(events.getSeed(), TAIL_RECORD_COUNTS.size())),
+                new ShardAddresses(),
+                new CrashHistory());
     }
 
     ServiceCode createServiceCode(SimulatedProcess process) {

@@ -37,9 +37,16 @@ public final class EventQueue {
     private int instantEventCount;
 
     /** {@code transcript} receives one line per message, fault and response, or is null. */
+    private final long seed;
+
     public EventQueue(long seed, @Nullable Consumer<String> transcript) {
+        this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.transcript = transcript;
+    }
+
+    public long getSeed() {
+        return seed;
     }
 
     public RandomGenerator getRandom() {
