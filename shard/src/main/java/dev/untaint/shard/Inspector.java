@@ -2,9 +2,11 @@ package dev.untaint.shard;
 
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.id.Stamp;
+import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.step.StepException;
+import dev.untaint.model.store.PairingLayout;
 import dev.untaint.protocol.message.InspectionMessage.CleanValue;
 import dev.untaint.protocol.message.InspectionMessage.Counters;
 import dev.untaint.protocol.message.InspectionMessage.EffectPreview;
@@ -170,12 +172,26 @@ final class Inspector {
                                 effects.isEmpty() ? List.of() : List.copyOf(context.code.getReconciledTypes())));
     }
 
+    private boolean isListedEmit(long effectId) {
+        try {
+            PairingLayout.StatusMarker marker = PairingLayout.readMarker(context.store, effectId);
+            return marker != null && marker.status() == EffectStatus.HELD;
+        } catch (RuntimeException error) {
+            session.onStoreError(error);
+            return false;
+        }
+    }
+
     private EffectState getEffectState(EffectPreview effect) {
         return switch (session.effects.getState(effect.effectId())) {
             case NOT_ATTEMPTED -> EffectState.PENDING;
             case ATTEMPTING, ATTEMPTED -> EffectState.UNKNOWN;
-            case EXECUTED ->
-                context.code.hasCompensator(effect.type()) ? EffectState.COMPENSABLE : EffectState.IRREVERSIBLE;
+            case EXECUTED -> {
+                if (isListedEmit(effect.effectId())) {
+                    yield EffectState.PENDING;
+                }
+                yield context.code.hasCompensator(effect.type()) ? EffectState.COMPENSABLE : EffectState.IRREVERSIBLE;
+            }
         };
     }
 }

@@ -173,7 +173,7 @@ final class Session extends SessionScope {
     }
 
     long countPendingEffects() {
-        return effects.getPendingCount() + calls.deferredEffects.getPendingCount();
+        return effects.getPendingCount() + calls.deferredEffects.legacyEmits.getPendingCount();
     }
 
     void onTick(long nowMillis) {

@@ -96,13 +96,18 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public boolean hasUnresolvedEmits() {
-        return session.calls.deferredEffects.hasUnresolvedEmits();
+    public boolean isDeferred(long effectId) {
+        return session.calls.deferredEffects.isDeferred(effectId);
+    }
+
+    @Override
+    public void onEffectRemoved(long effectId) {
+        session.calls.deferredEffects.onEffectRemoved(effectId);
     }
 
     @Override
     public void releaseListedEmit(StreamRecord.EmitsDeferred record) {
-        session.calls.deferredEffects.releaseEmit(record);
+        session.calls.deferredEffects.legacyEmits.releaseEmit(record);
     }
 
     @Override

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.record.KeyedRun;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.FeedItem;
 import dev.untaint.protocol.message.InspectionMessage;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +189,31 @@ class EffectPairingTest extends PairingFixture {
 
         assertThat(repair(execute("k", "email", "b").createMember())).containsExactly("UNCHANGED b b");
         assertThat(release(heldId)).isEmpty();
+    }
+
+    @Test
+    void emitThatAnEarlierReleaseHasDeferredIsListedAndCanBeReleased() {
+        Emitter emitter = execute("k", "email", "a");
+        repair();
+        var emit = new Op.Emit(emitter.getEffectId() + 1, "email", "deferred".getBytes(StandardCharsets.UTF_8), 0);
+        process.crash();
+        group.records.add(new StreamRecord.EmitsDeferred(
+                "k",
+                "emit",
+                emitter.getRequest(),
+                KeyedRun.create(emitter.getRequest().id()),
+                epoch,
+                List.of(new StreamRecord.DeferredEmit(emit, 0))));
+        crashAndRestart();
+        advance(200);
+        assertThat(group.getRecords(StreamRecord.Withheld.class))
+                .map(StreamRecord.Withheld::effectId)
+                .containsExactly(emit.effectId());
+        assertThat(listExecutedPayloads()).containsExactly("a");
+
+        assertThat(release(emit.effectId())).containsExactly(emit.effectId());
+
+        assertThat(listExecutedPayloads()).containsExactly("a", "deferred");
     }
 
     @Test

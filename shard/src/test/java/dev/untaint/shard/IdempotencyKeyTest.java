@@ -234,13 +234,16 @@ class IdempotencyKeyTest extends ShardFixture {
         advance(2_000);
 
         assertThat(getOutcome(repeated)).isEqualTo(Outcome.OK);
+        List<Long> admittedIds = group.getRecords(StreamRecord.EffectAdmitted.class).stream()
+                .map(StreamRecord.EffectAdmitted::effectId)
+                .toList();
         assertThat(streamEmits(getResponse(repeated).requestId())
+                        .filter(emit -> admittedIds.contains(emit.effectId()))
                         .map(emit -> new String(emit.payload(), StandardCharsets.UTF_8))
                         .collect(Collectors.joining()))
                 .isEqualTo(expected);
-        assertThat(group.getRecords(StreamRecord.Withheld.class).stream()
-                        .filter(withheld -> withheld.kind().needsSignOff())
-                        .map(withheld -> new String(withheld.payload(), StandardCharsets.UTF_8))
+        assertThat(group.getRecords(StreamRecord.EmitHeld.class).stream()
+                        .map(held -> new String(held.pairing().getEmitPayload(), StandardCharsets.UTF_8))
                         .collect(Collectors.joining()))
                 .isEqualTo(expectedListed);
         assertThat(getResponse(pay()).requestId())
@@ -267,7 +270,7 @@ class IdempotencyKeyTest extends ShardFixture {
         advance(100);
 
         assertThat(getBody(repeated)).contains("max_step_bytes");
-        assertThat(group.getRecords(StreamRecord.EmitsDeferred.class)).isEmpty();
+        assertThat(group.getRecords(StreamRecord.EffectsDeferred.class)).isEmpty();
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.record.Value;
@@ -210,7 +211,7 @@ class ReconcilerTest extends PairingFixture {
         assertThat(listExecutedPayloads()).containsExactly("99");
 
         StreamRecord.Step repeating = getSteps().stream()
-                .filter(step -> step.ops().stream().anyMatch(step.details()::isRepetition))
+                .filter(step -> step.details().pairedEmits().stream().anyMatch(StepDetails.PairedEmit::isRepetition))
                 .findFirst()
                 .orElseThrow();
         assertThat(repair(new Emitter(repeating).createMember())).containsExactly("IRREVERSIBLE 99 -");
@@ -234,8 +235,8 @@ class ReconcilerTest extends PairingFixture {
 
         assertValue("k", -19);
         assertThat(listExecutedPayloads()).containsExactly("99");
-        assertThat(group.getRecords(StreamRecord.Withheld.class))
-                .map(withheld -> new String(withheld.payload(), UTF_8))
+        assertThat(group.getRecords(StreamRecord.EmitHeld.class))
+                .map(held -> new String(held.pairing().getEmitPayload(), UTF_8))
                 .containsExactly("99");
     }
 

@@ -2,13 +2,16 @@ package dev.untaint.control.group;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
+import dev.untaint.model.codec.Since;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.MemberBatch;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 
 /**
  * Copies of the records that worklists are made from, which a group saves before they expire. It knows no sign-offs,
@@ -27,20 +30,55 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
      *
      * @param lastEpoch that of the last worklist that may list it
      * @param timeMillis unused, and 0 except in data of earlier releases
-     * @param undoingRepairId 0 until a closure has expired that has the request of a withheld effect
+     * @param undoingRepairId only in data of earlier releases: the last expired closure with the request of a withheld effect
+     * @param verdicts those of the closures that have expired since, on that request
      */
     public record Entry(
-            long offset, int epoch, int lastEpoch, int shardId, byte[] record, long timeMillis, long undoingRepairId) {
+            long offset,
+            int epoch,
+            int lastEpoch,
+            int shardId,
+            byte[] record,
+            long timeMillis,
+            long undoingRepairId,
+            @Since(12) List<Verdict> verdicts) {
         public StreamRecord decodeRecord() {
             return StreamRecord.CODEC.decode(record);
         }
 
-        private Entry withUndoingRepair(long repairId) {
-            return new Entry(offset, epoch, lastEpoch, shardId, record, timeMillis, repairId);
+        /** Returns the verdicts of all expired closures, oldest first. */
+        public List<Verdict> listVerdicts() {
+            return undoingRepairId == 0
+                    ? verdicts
+                    : Stream.concat(Stream.of(new Verdict(undoingRepairId, true)), verdicts.stream())
+                            .toList();
+        }
+
+        private Entry addVerdicts(List<Verdict> added) {
+            return new Entry(
+                    offset,
+                    epoch,
+                    lastEpoch,
+                    shardId,
+                    record,
+                    timeMillis,
+                    undoingRepairId,
+                    Stream.concat(verdicts.stream(), added.stream()).toList());
         }
 
         private long getBytes() {
             return ENTRY_OVERHEAD_BYTES + record.length;
+        }
+    }
+
+    /** The repair {@code repairId} has removed or restored a request. */
+    public record Verdict(long repairId, boolean isRemoved) {
+        /** Returns one for each of {@code closures} that has {@code requestId}. */
+        public static List<Verdict> listAll(List<Closure> closures, long requestId) {
+            return closures.stream()
+                    .filter(closure -> closure.findCause(requestId) != Closure.NO_CAUSE)
+                    .map(closure -> new Verdict(closure.repairId(), !MemberBatch.isKept(closure.findCause(requestId))))
+                    .toList();
         }
     }
 
@@ -57,7 +95,8 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
                             stored.shardId(),
                             StreamRecord.CODEC.encode(record),
                             0,
-                            0));
+                            0,
+                            List.of()));
                 }
                 return true;
             });
@@ -71,6 +110,7 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
                     StreamRecord.EffectReleased _,
                     StreamRecord.EmitReleased _,
                     StreamRecord.EffectOutcomeRecorded _,
+                    StreamRecord.EmitHeld _,
                     StreamRecord.HeldChildResolved _ -> true;
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()
@@ -92,14 +132,13 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
         return collector.finish();
     }
 
-    /** Notes which withheld effects {@code closure} has undone, before that expires. */
+    /** Notes which withheld effects {@code closure} has undone or restored, before that expires. */
     RetainedWorklists markUndone(Closure closure) {
         return new RetainedWorklists(
                 entries.stream()
                         .map(entry -> entry.epoch < closure.epoch()
                                         && entry.decodeRecord() instanceof StreamRecord.Withheld withheld
-                                        && closure.contains(withheld.requestId())
-                                ? entry.withUndoingRepair(closure.repairId())
+                                ? entry.addVerdicts(Verdict.listAll(List.of(closure), withheld.requestId()))
                                 : entry)
                         .toList(),
                 incompleteEpoch);

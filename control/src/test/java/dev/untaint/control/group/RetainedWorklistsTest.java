@@ -52,8 +52,8 @@ class RetainedWorklistsTest {
 
     @Test
     void flagsTheLaterWorklistsThatMayListADroppedRepetition() {
-        var large =
-                new RetainedWorklists.Entry(Long.MAX_VALUE, 1, 1, 0, new byte[(int) RetainedWorklists.MAX_BYTES], 0, 0);
+        var large = new RetainedWorklists.Entry(
+                Long.MAX_VALUE, 1, 1, 0, new byte[(int) RetainedWorklists.MAX_BYTES], 0, 0, List.of());
 
         assertThat(collectRepetition(2)
                         .addRecords(new RetainedWorklists(List.of(large), 0))
@@ -70,23 +70,20 @@ class RetainedWorklistsTest {
     }
 
     @Test
-    void keepsTheUndoingRepairOfAWithheldEffectWhenItsClosureExpires() {
+    void keepsTheRemovalAndTheRestorationOfAWithheldEffectWhenTheirClosuresExpire() {
         var withheld =
                 new StreamRecord.Withheld(1, 1, REQUEST_ID, "k", WithheldKind.NEW_EFFECT, "payout", 8, new byte[0]);
         RetainedWorklists worklists = createWorklists(1, StreamRecord.CODEC.encode(withheld));
 
-        assertThat(worklists
-                        .markUndone(createClosure(REQUEST_ID + 1))
-                        .entries()
-                        .getFirst()
-                        .undoingRepairId())
-                .isZero();
-        assertThat(worklists
-                        .markUndone(createClosure(REQUEST_ID))
-                        .entries()
-                        .getFirst()
-                        .undoingRepairId())
-                .isEqualTo(5);
+        RetainedWorklists.Entry entry = worklists
+                .markUndone(createClosure(4, REQUEST_ID + 1, MemberBatch.MARKED))
+                .markUndone(createClosure(5, REQUEST_ID, MemberBatch.MARKED))
+                .markUndone(createClosure(6, REQUEST_ID, MemberBatch.RESTORED))
+                .entries()
+                .getFirst();
+
+        assertThat(entry.listVerdicts())
+                .containsExactly(new RetainedWorklists.Verdict(5, true), new RetainedWorklists.Verdict(6, false));
     }
 
     /** The stream has its original id, or that of a copy after a later move. */
@@ -116,11 +113,12 @@ class RetainedWorklistsTest {
     }
 
     private static RetainedWorklists createWorklists(int epoch, byte[] record) {
-        return new RetainedWorklists(List.of(new RetainedWorklists.Entry(epoch, epoch, epoch, 0, record, 0, 0)), 0);
+        return new RetainedWorklists(
+                List.of(new RetainedWorklists.Entry(epoch, epoch, epoch, 0, record, 0, 0, List.of())), 0);
     }
 
-    private static Closure createClosure(long memberId) {
-        var members = new MemberBatch(new long[] {memberId}, new long[] {MemberBatch.MARKED});
-        return new Closure(5, 2, new Selector("forger", 0, 1, null, null), List.of(members), 0, 0);
+    private static Closure createClosure(int epoch, long memberId, long cause) {
+        var members = new MemberBatch(new long[] {memberId}, new long[] {cause});
+        return new Closure(epoch, epoch, new Selector("forger", 0, 1, null, null), List.of(members), 0, 0);
     }
 }

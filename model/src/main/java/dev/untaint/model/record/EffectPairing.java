@@ -79,6 +79,11 @@ public record EffectPairing(
             return new Effect(heldId, request.id(), payload, false);
         }
 
+        /** Returns whether a new run has listed it, so that it is held under the id that its handler got. */
+        public boolean isListedByNewRun() {
+            return heldId != Ids.NONE && heldId == index;
+        }
+
         public EmitId getId() {
             return new EmitId(request.id(), callId, index);
         }

@@ -2,6 +2,8 @@ package dev.untaint.model.record;
 
 import dev.untaint.model.id.Ids;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param callOutcome present on the last step of the call
  * @param output on the last step of a root call or a resumable one, unless it is too large
  * @param resumePoint present in a resumable call, unless that is a child request's root with one step
- * @param deferredOps in program order; absent up to schema version 6
+ * @param deferredOps in program order; only in schema versions 7 to 11
  * @param randomSeed of the call, if it has first used it since its previous record, or if this is the first of a
  *     resumable call's several records; else 0. Up to schema version 8, only the latter have it.
  * @param ancestry of the request, if the step sends or emits, or starts a child request; absent up to schema version 8
@@ -111,17 +113,18 @@ public record StepDetails(
         return new StepDetails(0, null, List.of(), true, null, null, pairedEmits, keyedRun, null);
     }
 
-    /** Returns whether {@code op} is an emit that relies on the attempted effect of an aborted run, whose id it has. */
-    public boolean isRepetition(Op op) {
-        return !pairedEmits.isEmpty()
-                && op instanceof Op.Emit emit
-                && pairedEmits.stream().anyMatch(paired -> paired.effectId == emit.effectId() && paired.isRepetition());
-    }
-
+    /** Omits the emits that rely on the attempted effects of an aborted run, whose ids they have. */
     public List<Op> omitRepetitions(List<Op> ops) {
-        return pairedEmits.isEmpty()
-                ? ops
-                : ops.stream().filter(op -> !isRepetition(op)).toList();
+        if (pairedEmits.isEmpty()) {
+            return ops;
+        }
+        Set<Long> repeatedIds = pairedEmits.stream()
+                .filter(PairedEmit::isRepetition)
+                .map(PairedEmit::effectId)
+                .collect(Collectors.toSet());
+        return ops.stream()
+                .filter(op -> !(op instanceof Op.Emit emit && repeatedIds.contains(emit.effectId())))
+                .toList();
     }
 
     /** The deferred emit at {@code pairedIndex} in {@link #pairedEmits} follows {@code opCount} of the step's ops. */
@@ -132,7 +135,7 @@ public record StepDetails(
      *
      * @param outputIndex the number of the step's earlier sends and emits
      * @param effectId what the handler got; without {@code pairing}, the partner's id
-     * @param withheld the ops lack the emit
+     * @param withheld it is deferred or listed. Up to schema version 11, the ops lack it.
      * @param pairing absent in schema version 4
      */
     public record PairedEmit(

@@ -79,7 +79,22 @@ public sealed interface StreamRecord {
             return !callPath.equals(Rerun.SENDER_PATH) && !callPath.equals(EmitsDeferred.EMIT_PATH);
         }
 
-        /** Returns the ops in program order, with the deferred emits, which have no payload and no delay here. */
+        /** Returns the withheld emits that the ops lack, as up to schema version 11. */
+        public List<StepDetails.PairedEmit> listOmittedEmits() {
+            List<StepDetails.PairedEmit> withheld = details.pairedEmits().stream()
+                    .filter(StepDetails.PairedEmit::withheld)
+                    .toList();
+            // A step has all of them or none.
+            return withheld.isEmpty()
+                            || ops.stream()
+                                    .anyMatch(op -> op instanceof Op.Emit emit
+                                            && emit.effectId()
+                                                    == withheld.getFirst().effectId())
+                    ? List.of()
+                    : withheld;
+        }
+
+        /** Returns the ops in program order, with the omitted deferred emits, which have no payload and no delay here. */
         public List<Op> listProgramOps() {
             List<StepDetails.DeferredOp> deferredOps = listDeferredOps();
             if (deferredOps.isEmpty()) {
@@ -106,7 +121,7 @@ public sealed interface StreamRecord {
         /** Schema version 6 has not recorded where the deferred emits were, so they follow the ops. */
         private List<StepDetails.DeferredOp> listDeferredOps() {
             if (!details.deferredOps().isEmpty()
-                    || details.pairedEmits().isEmpty()
+                    || listOmittedEmits().isEmpty()
                     || request.findResubmission() != null) {
                 return details.deferredOps();
             }
@@ -278,8 +293,8 @@ public sealed interface StreamRecord {
     record StepAttempted(long requestId, String callPath, String key, int attemptCount) implements StreamRecord {}
 
     /**
-     * Follows a step of a new run, whose ops lack these emits. Each later gets a {@link Withheld} record, a step
-     * with the call path {@link #EMIT_PATH}, or an {@link EffectResolved} record.
+     * Up to schema version 11, follows a step of a new run, whose ops lack these emits. Each later gets a {@link
+     * Withheld} record, a step with the call path {@link #EMIT_PATH}, or an {@link EffectResolved} record.
      *
      * @param epoch that of the step
      */
@@ -371,6 +386,46 @@ public sealed interface StreamRecord {
         @Override
         public int epoch() {
             return child.epoch();
+        }
+    }
+
+    /**
+     * Follows a step of a new run, and keeps the attempts of its {@code effects} from starting. Each later gets an {@link
+     * EffectAdmitted} or an {@link EmitHeld} record, unless a repair cancels it first.
+     */
+    @Tag(113)
+    record EffectsDeferred(
+            String key,
+            String callPath,
+            RequestInfo request,
+            KeyedRun run,
+            long timestamp,
+            List<DeferredEffect> effects)
+            implements StreamRecord {}
+
+    /**
+     * One of {@link EffectsDeferred}.
+     *
+     * @param partnerRunId the run whose cancelled effect it repeats, or {@link Ids#NONE}
+     * @param isListed its step already shows that it must not be executed
+     */
+    record DeferredEffect(long effectId, String type, long delayMillis, long partnerRunId, boolean isListed) {
+        /** Returns the emit without its payload. */
+        public Op.Emit toEmit() {
+            return new Op.Emit(effectId, type, new byte[0], delayMillis);
+        }
+    }
+
+    /** A deferred effect may be attempted. */
+    @Tag(114)
+    record EffectAdmitted(String key, long effectId) implements StreamRecord {}
+
+    /** A deferred effect leaves the outbox, and {@code pairing} holds its emit under the same id. */
+    @Tag(115)
+    record EmitHeld(EffectPairing pairing) implements RepairRecord {
+        @Override
+        public int epoch() {
+            return pairing.source().epoch();
         }
     }
 

@@ -53,15 +53,12 @@ public final class RecordedStep implements KeyView {
     /** {@code record} is null for a step without ops that has none, and otherwise has a resume point. */
     public RecordedStep(StreamRecord.@Nullable Step record) {
         this(record == null ? List.of() : record.ops(), List.of());
-        StepDetails details = record == null ? StepDetails.NONE : record.details();
-        ResumePoint point = details.resumePoint();
-        if (point != null) {
+        ResumePoint point = record == null ? null : record.details().resumePoint();
+        if (record != null && point != null) {
             point.observedFields().forEach(observed -> values.put(observed.field(), observed.value()));
-            for (StepDetails.PairedEmit paired : details.pairedEmits()) {
-                if (paired.withheld()) {
-                    ids.add(paired.outputIndex(), paired.effectId());
-                    withheldIds.add(paired.effectId());
-                }
+            for (StepDetails.PairedEmit paired : record.listOmittedEmits()) {
+                ids.add(paired.outputIndex(), paired.effectId());
+                withheldIds.add(paired.effectId());
             }
         }
     }

@@ -5,7 +5,6 @@ import dev.untaint.model.record.Op;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +34,6 @@ public final class StepExecutor implements StepContext {
     private final StepParameters parameters;
     private final Limits limits;
     private final List<Op> ops = new ArrayList<>(4);
-    private final IntArrayList withheldOpCounts = new IntArrayList();
 
     private @Nullable Map<String, OwnWrite> ownWrites;
     private @Nullable StepException failure;
@@ -77,11 +75,6 @@ public final class StepExecutor implements StepContext {
 
     public synchronized List<Op> getOps() {
         return ops;
-    }
-
-    /** Returns the number of ops before the withheld emit with the index {@code withheldIndex}. */
-    public synchronized int countOpsBeforeWithheld(int withheldIndex) {
-        return withheldOpCounts.getInt(withheldIndex);
     }
 
     /**
@@ -267,10 +260,8 @@ public final class StepExecutor implements StepContext {
             long replacementId = sink.withholdEmit(op);
             if (replacementId != Ids.NONE) {
                 countOp(op, sink.getWithholdingBytes(op));
-                if (sink.isRepetition()) {
+                if (sink.keepsWithheldEmits()) {
                     ops.add(new Op.Emit(replacementId, type, payload, delayMillis));
-                } else {
-                    withheldOpCounts.add(ops.size());
                 }
                 return replacementId;
             }

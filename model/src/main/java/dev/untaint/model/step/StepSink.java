@@ -23,8 +23,8 @@ public interface StepSink {
         return Ids.NONE;
     }
 
-    /** Returns whether the ops get the emit for which {@link #withholdEmit} has just returned an id, under that id. */
-    default boolean isRepetition() {
+    /** Returns whether the ops get an emit for which {@link #withholdEmit} has returned an id, under that id. */
+    default boolean keepsWithheldEmits() {
         return false;
     }
 

@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  *                                                                          KeyedEffect that the run emitted or paired
  * | UNREVERSED_EFFECT | effect id |                                        key; until it is cancelled or compensated
  * | OPEN_STEP         | request id | call path |                           key, attempt count; until the step ends
- * | DEFERRED_EMIT     | effect id |                                        EmitsDeferred with one emit; until its
- * decision
+ * | DEFERRED_EMIT     | effect id |                                        EmitsDeferred with one emit; undecided
+ * | DEFERRED_EFFECT   | effect id |                                        EffectsDeferred with one effect; undecided
  * </pre>
  *
  * <p>A resubmitted request, and each of its descendants, also has its pairings as a first run of its own.
@@ -49,7 +49,11 @@ public final class JournalLayout {
             Table.KEYED_EFFECT,
             Table.UNREVERSED_EFFECT,
             Table.OPEN_STEP,
-            Table.DEFERRED_EMIT);
+            Table.DEFERRED_EMIT,
+            Table.DEFERRED_EFFECT);
+    public static final Codec<StreamRecord.EffectsDeferred> DEFERRED_EFFECT_CODEC =
+            Codecs.get(StreamRecord.EffectsDeferred.class);
+
     private static final Codec<StreamRecord.EmitsDeferred> DEFERRED_CODEC =
             Codecs.get(StreamRecord.EmitsDeferred.class);
     private static final Codec<String> KEY_CODEC = Codecs.get(String.class);
@@ -147,6 +151,20 @@ public final class JournalLayout {
         }
     }
 
+    static void addDeferredEffects(StreamRecord.EffectsDeferred record, Consumer<Mutation> sink) {
+        for (StreamRecord.DeferredEffect effect : record.effects()) {
+            var single = new StreamRecord.EffectsDeferred(
+                    record.key(),
+                    record.callPath(),
+                    record.request(),
+                    record.run(),
+                    record.timestamp(),
+                    List.of(effect));
+            sink.accept(new Mutation(
+                    Table.DEFERRED_EFFECT.createKey(effect.effectId()), DEFERRED_EFFECT_CODEC.encode(single)));
+        }
+    }
+
     static Mutation createOpenStep(StreamRecord.StepAttempted step) {
         ByteWriter value = new ByteWriter();
         value.writeString(step.key());
@@ -198,8 +216,8 @@ public final class JournalLayout {
     }
 
     private static void addEffects(StreamRecord.Step step, KeyedRun run, Consumer<Mutation> sink) {
-        for (Op op : step.ops()) {
-            if (op instanceof Op.Emit emit && !step.details().isRepetition(emit)) {
+        for (Op op : step.details().omitRepetitions(step.ops())) {
+            if (op instanceof Op.Emit emit) {
                 long digest = Rerun.PriorEffect.computeDigest(emit.payload());
                 addEffect(
                         run,
@@ -209,7 +227,7 @@ public final class JournalLayout {
             }
         }
         // A person may execute what is on the worklist, so a later run treats it as attempted.
-        for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
+        for (StepDetails.PairedEmit paired : step.listOmittedEmits()) {
             StepDetails.PairedEmit.Pairing pairing = paired.pairing();
             if (pairing != null && paired.isListed()) {
                 var effect = new KeyedEffect(step.key(), pairing.type(), pairing.payloadDigest(), 0);

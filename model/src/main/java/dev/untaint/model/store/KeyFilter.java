@@ -16,6 +16,9 @@ public record KeyFilter(Predicate<String> isSelected) {
             case StreamRecord.Step step -> isSelected.test(step.key()) ? step : null;
             case StreamRecord.Compensated compensated -> isSelected.test(compensated.key()) ? compensated : null;
             case StreamRecord.EmitsDeferred deferred -> isSelected.test(deferred.key()) ? deferred : null;
+            case StreamRecord.EffectsDeferred deferred -> isSelected.test(deferred.key()) ? deferred : null;
+            case StreamRecord.EffectAdmitted admitted -> isSelected.test(admitted.key()) ? admitted : null;
+            case StreamRecord.EmitHeld held -> isSelected.test(held.pairing().key()) ? held : null;
             case StreamRecord.SendHeld held -> isSelected.test(held.child().key()) ? held : null;
             case StreamRecord.EmitListed listed -> isSelected.test(listed.emit().key()) ? listed : null;
             case StreamRecord.EmitReleased released -> isSelected.test(released.key()) ? released : null;

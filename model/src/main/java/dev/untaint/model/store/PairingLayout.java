@@ -35,7 +35,10 @@ public final class PairingLayout {
 
     private static final Codec<StatusMarker> MARKER_CODEC = Codecs.get(StatusMarker.class);
 
-    /** The repair of {@code epoch} has removed the effect's emit, or left the effect with the emit that created it. */
+    /**
+     * The repair of {@code epoch} has removed the effect's emit, or left the effect with the emit that created it. With
+     * {@link EffectStatus#HELD}, a new run has listed the emit, and only a release creates the effect.
+     */
     @Evolvable
     public record StatusMarker(int epoch, EffectStatus status) {}
 
@@ -123,11 +126,26 @@ public final class PairingLayout {
     }
 
     static void addRelease(StreamRecord.EffectReleased record, Consumer<Mutation> sink) {
+        sink.accept(new Mutation(Table.EFFECT_STATUS.createKey(record.pairing().getEffectId()), null));
         addPairing(record.pairing(), sink);
         addKeyedEffect(record.pairing(), sink);
         sink.accept(new Mutation(
                 Table.EFFECT.createKey(record.pairing().getEffectId()),
                 StoredEffect.CODEC.encode(createReleasedEffect(record.pairing()))));
+    }
+
+    static void addHeldEmit(EffectPairing pairing, Consumer<Mutation> sink) {
+        long id = pairing.getEffectId();
+        EffectPairing.Emit emit = Objects.requireNonNull(pairing.emit());
+        StoreLayout.removeEffect(id, sink);
+        sink.accept(new Mutation(Table.DEFERRED_EFFECT.createKey(id), null));
+        sink.accept(new Mutation(createEffectKey(pairing.key(), id), null));
+        // The step precedes the next repair, so its record expires before the marker.
+        addStatus(pairing.source().epoch() + 1, id, EffectStatus.HELD, sink);
+        addPairing(pairing, sink);
+        // A person may execute what is on the worklist, so a later run treats it as attempted, without a due time.
+        var listed = new KeyedEffect(pairing.key(), pairing.type(), Rerun.PriorEffect.computeDigest(emit.payload()), 0);
+        JournalLayout.addEffect(Objects.requireNonNull(emit.keyedRun()), id, listed, sink);
     }
 
     public static StoredEffect createReleasedEffect(EffectPairing pairing) {

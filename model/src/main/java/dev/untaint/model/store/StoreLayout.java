@@ -121,6 +121,10 @@ public final class StoreLayout {
                         .createEntry(emit.emits().getFirst().emit().effectId()));
             case StreamRecord.EmitReleased released ->
                 sink.accept(new ListedEmit(released.key(), null).createEntry(released.effectId()));
+            case StreamRecord.EffectsDeferred deferred -> JournalLayout.addDeferredEffects(deferred, sink);
+            case StreamRecord.EffectAdmitted admitted ->
+                sink.accept(createDeletion(Table.DEFERRED_EFFECT, admitted.effectId()));
+            case StreamRecord.EmitHeld held -> PairingLayout.addHeldEmit(held.pairing(), sink);
             case StreamRecord.EffectReleased released -> PairingLayout.addRelease(released, sink);
             case StreamRecord.Activation activation -> {
                 sink.accept(createNumber(Table.REPAIR, REPAIR_EPOCH, activation.epoch()));
@@ -190,7 +194,7 @@ public final class StoreLayout {
             sink.accept(createMarker(step.request().id(), dueMillis, step.outcome()));
         }
         JournalLayout.addStep(step, sink);
-        for (Op op : step.ops()) {
+        for (Op op : step.details().omitRepetitions(step.ops())) {
             switch (op) {
                 case Op.Write write ->
                     sink.accept(createFieldWrite(step.key(), write.field(), position, write.after()));
@@ -203,7 +207,7 @@ public final class StoreLayout {
                             step.details().ancestry()));
                     sink.accept(new Mutation(Table.SEND.createKey(send.childId()), value));
                 }
-                case Op.Emit emit when step.details().isRepetition(emit) -> {}
+
                 case Op.Emit emit ->
                     sink.accept(new Mutation(
                             Table.EFFECT.createKey(emit.effectId()),

@@ -27,6 +27,7 @@ public enum Table {
     UNREVERSED_EFFECT('X'),
     OPEN_STEP('N'),
     DEFERRED_EMIT('D'),
+    DEFERRED_EFFECT('d'),
     /** What repairs have done about effects. See {@link PairingLayout}. */
     PAIRED_EFFECT('P'),
     PAIRED_EMIT('H'),

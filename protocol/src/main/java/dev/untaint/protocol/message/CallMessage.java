@@ -253,7 +253,10 @@ public sealed interface CallMessage extends ShardMessage {
             implements CallMessage {}
 
     /** {@code runId} is the last run that has such an effect of {@code type}. */
-    record UnpairedType(String type, long runId) {}
+    record UnpairedType(String type, long runId) {
+        /** Stands for all types, if the effects of the earlier runs may have expired. */
+        public static final String EXPIRED_TYPE = "";
+    }
 
     /**
      * The child request will not end soon. Its sender delivers others meanwhile, and this one again later.

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A running step of a live call, which holds the lock of its key. {@link StepRecorder} commits it. */
 final class ActiveStep implements StepSink {
-    /** The ids and digests of a {@link StepDetails.PairedEmit} and a {@link StreamRecord.Withheld}. */
+    /** The ids and digests of a {@link StepDetails.PairedEmit} . */
     private static final long WITHHOLDING_OVERHEAD_BYTES = 64;
 
     final Call call;
@@ -86,23 +86,13 @@ final class ActiveStep implements StepSink {
     }
 
     /** Only after the step is closed. */
-    List<StreamRecord.DeferredEmit> getDeferredEmits() {
-        return pairing == null ? List.of() : pairing.getDeferredEmits();
+    List<StreamRecord.DeferredEffect> getDeferredEffects() {
+        return pairing == null ? List.of() : pairing.getDeferredEffects();
     }
 
-    /** Only after the step is closed. */
-    List<Op.Emit> getListedEmits() {
-        return pairing == null ? List.of() : pairing.getListedEmits();
-    }
-
-    /** Only after the step is closed. A step that failed withheld nothing. */
-    List<StreamRecord.Withheld> getWithheld(boolean failed) {
-        return pairing == null || failed ? List.of() : pairing.getRecords();
-    }
-
-    /** Returns whether the step writes, sends or emits, or may have had that withheld. */
+    /** Returns whether the step writes, sends or emits. */
     boolean hasOutputs() {
-        return !getPairedEmits().isEmpty() || executor.hasOutputs();
+        return executor.hasOutputs();
     }
 
     @Override
@@ -134,8 +124,8 @@ final class ActiveStep implements StepSink {
     }
 
     @Override
-    public boolean isRepetition() {
-        return getPairedEmits().getLast().isRepetition();
+    public boolean keepsWithheldEmits() {
+        return true;
     }
 
     @Override

@@ -1,17 +1,10 @@
 package dev.untaint.shard.call;
 
 import dev.untaint.model.id.Ids;
-import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.KeyedRun;
-import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
-import dev.untaint.model.record.Rerun;
-import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StreamRecord;
-import dev.untaint.model.record.StreamRecord.EmitsDeferred;
-import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.store.JournalLayout;
-import dev.untaint.model.store.StoredEffect;
 import dev.untaint.model.store.Table;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.message.CallMessage;
@@ -19,6 +12,8 @@ import dev.untaint.shard.stream.Counter;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
 import dev.untaint.shard.stream.TableScan;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,16 +23,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides about the emits of new runs after their steps, so that no step waits for another shard. An emit is executed
- * once all shards of the service report that its run has repeated the attempted effects of its type. It goes on the
- * worklist if its request ends without that. A repair that undoes its request first cancels it.
+ * Decides about the effects of new runs after their steps, so that no step waits for another shard. An effect is
+ * admitted once all shards of the service report that its run has repeated the attempted effects of its type. Its emit
+ * is held, on a worklist, if its request ends without that.
  *
- * <p>An emit is in {@link Table#DEFERRED_EMIT} from its step until the append that has its decision, so there is
- * exactly one. Until then, all other runs treat it as listed. Memory has no payloads. Owner thread only.
+ * <p>Until then it is pending in the outbox, where repairs treat it like any other, but is not attempted. It is in
+ * {@link Table#DEFERRED_EFFECT} until the append that has its decision or its cancellation, so there is exactly one.
+ * Memory has no payloads. Owner thread only.
  */
 public final class DeferredEffects {
     private static final long FIRST_RESEND_MILLIS = 100;
@@ -53,9 +48,9 @@ public final class DeferredEffects {
     private static final int MAX_RECORDS_PER_PASS = 1_024;
 
     /** {@code position} is that of its record, or 0 if the store has that. */
-    private record Entry(long effectId, String key, String type, long partnerRunId, long dueMillis, long position) {}
+    private record Entry(StreamRecord.DeferredEffect effect, String key, KeyedRun run, long position) {}
 
-    private record Decision(Entry entry, boolean executable, boolean hasOtherAttempts) {}
+    private record Decision(Entry entry, boolean executable) {}
 
     /** One question to all shards, whose answers cover the steps of {@code entries}. */
     private static final class Lookup {
@@ -87,14 +82,6 @@ public final class DeferredEffects {
         @Nullable Lookup lookup;
 
         long sendMillis = Long.MIN_VALUE;
-        /** The repairs up to this one are known to {@code undone}. */
-        int epoch;
-
-        boolean checkingEpoch;
-        /** Also if a repair that is past retention may have undone the request. */
-        boolean undone;
-
-        boolean isMember;
 
         RequestState(RequestInfo request, KeyedRun run) {
             this.request = request;
@@ -104,63 +91,83 @@ public final class DeferredEffects {
         }
     }
 
+    public final LegacyEmits legacyEmits;
+
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
     private final Map<Long, RequestState> statesByRequest = new LinkedHashMap<>();
-    private long pendingCount;
+    /** The undecided effects. The lists of a {@link RequestState} may still have others. */
+    private final Long2ObjectMap<Entry> entriesById = new Long2ObjectOpenHashMap<>();
+
+    private boolean hasAdmitted;
 
     DeferredEffects(CallComponents parts) {
         this.parts = parts;
         session = parts.session;
         context = parts.context;
+        legacyEmits = new LegacyEmits(parts);
     }
 
-    public long getPendingCount() {
-        return pendingCount;
+    public boolean isDeferred(long effectId) {
+        return entriesById.containsKey(effectId);
     }
 
     /** Returns the number of overdue emits, which a containment has had no chance to check. */
     long countOverdueEmits() {
         long beforeMillis = context.getDueClockMillis() - OVERDUE_MILLIS;
-        return statesByRequest.values().stream()
-                .flatMap(state -> Stream.concat(
-                        state.waiting.stream(), state.lookup == null ? Stream.empty() : state.lookup.entries.stream()))
-                .filter(entry -> entry.dueMillis < beforeMillis)
+        return entriesById.values().stream()
+                .filter(entry -> entry.effect.toEmit().getDueMillis() < beforeMillis)
                 .count();
     }
 
-    /** Returns whether the activated repair may have to cancel an emit. */
-    public boolean hasUnresolvedEmits() {
-        return statesByRequest.values().stream()
-                .anyMatch(state -> state.undone || state.epoch < parts.repair.getEpoch());
-    }
-
     public void restore(Runnable onDone) {
-        new TableScan<>(session, context.store, Table.DEFERRED_EMIT, (_, value) -> JournalLayout.parseDeferred(value))
-                .readAll(page -> page.forEach(record -> addEmits(record, 0)), onDone);
+        new TableScan<>(
+                        session,
+                        context.store,
+                        Table.DEFERRED_EFFECT,
+                        (_, value) -> JournalLayout.DEFERRED_EFFECT_CODEC.decode(value))
+                .readAll(page -> page.forEach(record -> addEffects(record, 0)), () -> legacyEmits.restore(onDone));
     }
 
-    void addEmits(EmitsDeferred record, long position) {
+    void addEffects(StreamRecord.EffectsDeferred record, long position) {
         RequestState state = statesByRequest.computeIfAbsent(
                 record.request().id(), _ -> new RequestState(record.request(), record.run()));
-        state.epoch = Math.max(state.epoch, record.epoch());
-        for (StreamRecord.DeferredEmit deferred : record.emits()) {
-            Op.Emit emit = deferred.emit();
-            state.waiting.add(new Entry(
-                    emit.effectId(),
-                    record.key(),
-                    emit.type(),
-                    deferred.partnerRunId(),
-                    emit.getDueMillis(),
-                    position));
-            pendingCount++;
+        parts.repair.pairings.onEffectDeferred(record.key());
+        for (StreamRecord.DeferredEffect effect : record.effects()) {
+            var entry = new Entry(effect, record.key(), record.run(), position);
+            entriesById.put(effect.effectId(), entry);
+            if (effect.isListed()) {
+                state.decisions.add(new Decision(entry, false));
+            } else {
+                state.waiting.add(entry);
+            }
+        }
+    }
+
+    /**
+     * A repair has ended the effect. If it is cancelled, a later run must not know it, because that would execute an
+     * equal one without a decision.
+     */
+    public void onEffectRemoved(long effectId) {
+        Entry entry = entriesById.remove(effectId);
+        if (entry != null) {
+            List<byte[]> keys = new ArrayList<>(List.of(Table.DEFERRED_EFFECT.createKey(effectId)));
+            if (!parts.effects.mayHaveLostAttempt(entry.effect.toEmit())) {
+                keys.add(JournalLayout.createEffectKey(entry.run, entry.key, effectId));
+            }
+            session.stream.appendAttached(new StreamRecord.EntriesDeleted(keys, 0));
         }
     }
 
     public void onTick(long nowMillis) {
+        legacyEmits.onTick(nowMillis);
         if (!statesByRequest.isEmpty()) {
             List.copyOf(statesByRequest.values()).forEach(state -> advanceRequest(state, nowMillis));
+        }
+        if (hasAdmitted) {
+            hasAdmitted = false;
+            parts.effects.requeueUndecidedEffects();
         }
     }
 
@@ -176,6 +183,7 @@ public final class DeferredEffects {
         if (lookup != null
                 && lookup.message.lookupId() == response.lookupId()
                 && lookup.pendingShardIds.remove(senderId)) {
+
             response.types()
                     .forEach(unpaired -> lookup.runIdsByType.merge(unpaired.type(), unpaired.runId(), Math::max));
             if (lookup.pendingShardIds.isEmpty()) {
@@ -186,26 +194,15 @@ public final class DeferredEffects {
     }
 
     private void advanceRequest(RequestState state, long nowMillis) {
-        if (!session.isRecovered() || parts.repair.isLoadingEpoch()) {
-            return;
-        }
-        if (!state.undone && state.epoch < parts.repair.getEpoch()) {
-            checkEpoch(state);
-            return;
-        }
-        // A repair's work waits for the emits of undone requests, and both conditions can wait for that work.
-        if (!state.undone && (!session.isDispatching(nowMillis) || parts.repair.isHoldingCommands())) {
+        if (!session.isDispatching(nowMillis) || parts.repair.isHoldingCommands() || !session.isRepairFinished()) {
             return;
         }
         Lookup lookup = state.lookup;
-        if (lookup != null && (state.undone || lookup.message.layoutVersion() != context.topology.getVersion())) {
+        if (lookup != null && lookup.message.layoutVersion() != context.topology.getVersion()) {
             state.waiting.addAll(0, lookup.entries);
             state.lookup = null;
         }
-        if (state.undone) {
-            state.waiting.forEach(entry -> state.decisions.add(new Decision(entry, false, false)));
-            state.waiting.clear();
-        }
+        state.waiting.removeIf(entry -> !isDeferred(entry.effect.effectId()));
         recordDecisions(state);
         if (state.lookup == null && state.waiting.isEmpty()) {
             if (state.decisions.isEmpty()) {
@@ -216,24 +213,12 @@ public final class DeferredEffects {
         }
     }
 
-    private void checkEpoch(RequestState state) {
-        if (!state.checkingEpoch) {
-            state.checkingEpoch = true;
-            parts.repair.lookups.add(state.request, state.epoch, (undone, epoch) -> {
-                state.checkingEpoch = false;
-                state.isMember = undone;
-                state.undone = undone || state.epoch < parts.repair.lookups.getExpiredEpoch();
-                state.epoch = Math.max(state.epoch, epoch);
-            });
-        }
-    }
-
     private Lookup startLookup(RequestState state) {
         var lookup = new Lookup(
                 new CallMessage.FindUnpairedEffects(
                         context.createMessageId(),
                         context.topology.getVersion(),
-                        state.epoch,
+                        parts.repair.getEpoch(),
                         state.run,
                         state.request.id()),
                 List.copyOf(state.waiting),
@@ -260,16 +245,16 @@ public final class DeferredEffects {
 
     private void finishLookup(RequestState state, Lookup lookup) {
         long clusterMillis = context.getClusterMillis();
-        boolean mayLackEffects = KeyedCommandExpiry.mayHaveExpiredEffects(state.run, clusterMillis);
+        boolean mayLackEffects = lookup.runIdsByType.containsKey(CallMessage.UnpairedType.EXPIRED_TYPE);
         boolean needsLookup = !state.waiting.isEmpty() || state.runningShardIds.isEmpty();
         for (Entry entry : lookup.entries) {
-            long lastRunId = lookup.runIdsByType.getOrDefault(entry.type, Ids.NONE);
-            boolean executable = !mayLackEffects && lastRunId <= entry.partnerRunId;
+            long lastRunId = lookup.runIdsByType.getOrDefault(entry.effect.type(), Ids.NONE);
+            boolean executable = !mayLackEffects && lastRunId <= entry.effect.partnerRunId();
             if (executable
                     || mayLackEffects
                     || lookup.followsEnd
-                    || clusterMillis - Ids.getTimeMillis(entry.effectId) >= MAX_WAIT_MILLIS) {
-                state.decisions.add(new Decision(entry, executable, lastRunId != Ids.NONE));
+                    || clusterMillis - Ids.getTimeMillis(entry.effect.effectId()) >= MAX_WAIT_MILLIS) {
+                state.decisions.add(new Decision(entry, executable));
             } else {
                 state.waiting.add(entry);
             }
@@ -283,92 +268,39 @@ public final class DeferredEffects {
         for (int count = 0; count < MAX_RECORDS_PER_PASS && !state.decisions.isEmpty(); count++) {
             Decision decision = state.decisions.getFirst();
             Entry entry = decision.entry;
-            if (context.ownsKey(entry.key)
-                    && (session.isBacklogFull()
-                            || parts.handover.isDraining(entry.key)
-                            || !session.isStored(entry.position)
-                            || !appendDecision(state, decision))) {
-                return;
+            if (context.ownsKey(entry.key) && isDeferred(entry.effect.effectId())) {
+                if (session.isBacklogFull()
+                        || parts.handover.isDraining(entry.key)
+                        || !session.isStored(entry.position)
+                        || (!decision.executable && !parts.effectLookups.hasStoredStatuses())
+                        || !appendDecision(decision)) {
+                    return;
+                }
+                session.execute(session.stream::flush);
             }
+            entriesById.remove(entry.effect.effectId());
             state.decisions.removeFirst();
-            pendingCount--;
         }
     }
 
     /** Returns false if the store cannot be read. */
-    private boolean appendDecision(RequestState state, Decision decision) {
-        byte[] entryKey = Table.DEFERRED_EMIT.createKey(decision.entry.effectId);
-        EmitsDeferred record;
+    private boolean appendDecision(Decision decision) {
+        long id = decision.entry.effect.effectId();
+        entriesById.remove(id);
+        if (decision.executable) {
+            session.stream.append(new StreamRecord.EffectAdmitted(decision.entry.key, id));
+            hasAdmitted = true;
+            return true;
+        }
         try {
-            record = JournalLayout.parseDeferred(Objects.requireNonNull(context.store.get(entryKey)));
+            byte[] value = Objects.requireNonNull(context.store.get(Table.DEFERRED_EFFECT.createKey(id)));
+            parts.repair.pairings.holdDeferredEffect(JournalLayout.DEFERRED_EFFECT_CODEC.decode(value));
         } catch (RuntimeException error) {
+            entriesById.put(id, decision.entry);
             session.onStoreError(error);
             return false;
         }
-        Op.Emit emit = record.emits().getFirst().emit();
-        session.stream.append(new StreamRecord.EntriesDeleted(List.of(entryKey), 0));
-        if (state.isMember) {
-            appendResolution(record, emit);
-        } else if (decision.executable && !state.undone) {
-            appendEmitStep(record, emit, decision.hasOtherAttempts);
-        } else {
-            Rerun rerun = record.request().rerun();
-            context.count(Counter.EFFECTS_NOT_REPEATED);
-            session.stream.appendAttached(new StreamRecord.Withheld(
-                    rerun == null ? record.epoch() : rerun.epoch(),
-                    rerun == null ? record.run().firstRequestId() : rerun.originalId(),
-                    record.request().id(),
-                    record.key(),
-                    WithheldKind.CHANGED_EFFECT,
-                    emit.type(),
-                    emit.effectId(),
-                    emit.payload()));
-            if (!state.undone) {
-                session.stream.appendAttached(new StreamRecord.EmitListed(record));
-            }
-        }
-        session.execute(session.stream::flush);
+        context.count(Counter.EFFECTS_NOT_REPEATED);
         return true;
-    }
-
-    /** Creates the effect of a listed emit, whose request no activated repair may have undone. */
-    public void releaseEmit(EmitsDeferred record) {
-        Op.Emit emit = record.emits().getFirst().emit();
-        session.stream.append(new StreamRecord.EmitReleased(parts.repair.getEpoch(), record.key(), emit.effectId()));
-        appendEmitStep(record, emit, true);
-    }
-
-    /** A later run must not know a cancelled emit, because it would execute an equal one without a decision. */
-    private void appendResolution(EmitsDeferred record, Op.Emit emit) {
-        EffectStatus status = parts.effects.mayHaveLostAttempt(emit) ? EffectStatus.UNKNOWN : EffectStatus.CANCELLED;
-        session.stream.appendAttached(new StreamRecord.EffectResolved(
-                parts.repair.getEpoch(), emit.effectId(), record.request().id(), emit.type(), emit.payload(), status));
-        if (status == EffectStatus.CANCELLED) {
-            session.stream.appendAttached(new StreamRecord.EntriesDeleted(
-                    List.of(JournalLayout.createEffectKey(record.run(), record.key(), emit.effectId())), 0));
-        }
-    }
-
-    /** The step belongs to the emit's request, so containments and repairs treat the effect like any other. */
-    private void appendEmitStep(EmitsDeferred record, Op.Emit emit, boolean hasOtherAttempts) {
-        var pairing = new StepDetails.PairedEmit.Pairing(
-                emit.type(), Rerun.PriorEffect.computeDigest(emit.payload()), Ids.NONE, 0, hasOtherAttempts);
-        long timeMillis = context.getClusterMillis();
-        RequestInfo request = record.request();
-        long position = session.stream.appendAttached(new StreamRecord.Step(
-                request,
-                EmitsDeferred.EMIT_PATH,
-                record.key(),
-                record.handler(),
-                timeMillis,
-                parts.repair.getEpoch(),
-                List.of(emit),
-                null,
-                0,
-                null,
-                session.clock.createTimestamp(timeMillis),
-                StepDetails.create(
-                        record.run(), List.of(new StepDetails.PairedEmit(0, emit.effectId(), false, false, pairing)))));
-        parts.effects.add(new StoredEffect(record.key(), request, emit, parts.repair.getEpoch()), position);
     }
 }

@@ -58,7 +58,7 @@ public final class EffectLookups {
         }
         // The first step of a new run has no request id yet.
         KeyedRun run = call.keyedRun == null ? new KeyedRun(attempt.abortedRunId, Ids.NONE) : call.keyedRun;
-        return !run.followsAbortedRun() || hasStoredEffects(run);
+        return !run.followsAbortedRun() || (hasStoredStatuses() && hasStoredPairings(run.requestId()));
     }
 
     void onEmitsPaired(long runId, long position) {
@@ -89,15 +89,15 @@ public final class EffectLookups {
         return false;
     }
 
-    private boolean hasStoredEffects(KeyedRun run) {
+    /** Returns whether the store has all that repairs and sign-offs have done to effects. */
+    boolean hasStoredStatuses() {
         if (!session.isRepairFinished()) {
             return false;
         } else if (statusEpoch != parts.repair.getEpoch()) {
             statusEpoch = parts.repair.getEpoch();
             statusPosition = session.stream.getLastPosition();
         }
-        return requestStored(Math.max(statusPosition, parts.repair.pairings.getOutcomePosition()))
-                && hasStoredPairings(run.requestId());
+        return requestStored(Math.max(statusPosition, parts.repair.pairings.getOutcomePosition()));
     }
 
     /** Answers only from a store that has all effects of the keys that the sender expects here. */
@@ -129,7 +129,15 @@ public final class EffectLookups {
                 session.stream.getLastPosition(),
                 () -> session.storeWriter.submit(
                         () -> RunEffects.findUnpairedRunIds(context.store, run, context::ownsKey),
-                        session.guard(runIdsByType -> finishScan(run, queries, runIdsByType))));
+                        session.guard(runIdsByType -> KeyedCommandExpiry.checkEffectsExpired(
+                                parts,
+                                run,
+                                mayLackEffects -> finishScan(
+                                        run,
+                                        queries,
+                                        mayLackEffects
+                                                ? Map.of(CallMessage.UnpairedType.EXPIRED_TYPE, Long.MAX_VALUE)
+                                                : runIdsByType)))));
     }
 
     private void finishScan(KeyedRun run, RunQueries queries, Map<String, Long> runIdsByType) {

@@ -4,7 +4,6 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
-import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Rerun.PriorEffect;
@@ -31,15 +30,13 @@ import org.jspecify.annotations.Nullable;
  * collects the records of its decisions. It belongs to the holder of the key's lock.
  */
 final class EmitPairing {
-    private static final long LISTING_OVERHEAD_BYTES = 256;
+    private static final long DEFERRAL_OVERHEAD_BYTES = 64;
 
     private final ShardContext context;
     private final Call call;
     private final long timeMillis;
     private final List<PairedEmit> pairedEmits = new ArrayList<>();
-    private final List<StreamRecord.Withheld> records = new ArrayList<>();
-    private final List<StreamRecord.DeferredEmit> deferredEmits = new ArrayList<>();
-    private final List<Op.Emit> listedEmits = new ArrayList<>();
+    private final List<StreamRecord.DeferredEffect> deferredEffects = new ArrayList<>();
     private final Set<Long> pairedEffectIds = new HashSet<>();
     private final Set<Long> storedDigests = new HashSet<>();
     private final Map<Long, Long> runIdsByCancelledId = new HashMap<>();
@@ -60,21 +57,9 @@ final class EmitPairing {
         return latePairings;
     }
 
-    List<Op.Emit> getListedEmits() {
-        return listedEmits;
-    }
-
-    /** Returns the size of the pairing or the {@link StreamRecord.EmitListed} of the last withheld emit, or 0. */
+    /** Returns the size of what the last emit adds to the records that follow the step. */
     long getExtraBytes() {
-        PairedEmit last = pairedEmits.getLast();
-        if (last.isRepetition()) {
-            return latePairings.getLast().estimateBytes();
-        }
-        return listedEmits.isEmpty() || listedEmits.getLast().effectId() != last.effectId()
-                ? 0
-                : LISTING_OVERHEAD_BYTES
-                        + listedEmits.getLast().payload().length
-                        + 3L * (call.key + call.handler + call.request.principal()).length();
+        return pairedEmits.getLast().isRepetition() ? latePairings.getLast().estimateBytes() : DEFERRAL_OVERHEAD_BYTES;
     }
 
     /**
@@ -133,15 +118,11 @@ final class EmitPairing {
         return true;
     }
 
-    List<StreamRecord.Withheld> getRecords() {
-        return records;
+    List<StreamRecord.DeferredEffect> getDeferredEffects() {
+        return deferredEffects;
     }
 
-    List<StreamRecord.DeferredEmit> getDeferredEmits() {
-        return deferredEmits;
-    }
-
-    /** Returns {@link Ids#NONE} if {@code emit} creates its effect now, and otherwise the id that the handler gets. */
+    /** Returns the id that the handler gets: that of the effect that {@code emit} repeats, or its own if it is deferred. */
     long withholdEmit(Op.Emit emit, int outputIndex) {
         if (rule == null) {
             rule = loadRule();
@@ -160,67 +141,36 @@ final class EmitPairing {
             effect = effect.withPayloadDigest(oldDigest);
         }
         EffectRule.Verdict verdict = rule.classifyNewRunEmit(effect);
-        WithheldKind kind = verdict.kind() == WithheldKind.NEW_EFFECT && mayLackAbortedEffects()
-                ? WithheldKind.CHANGED_EFFECT
-                : verdict.kind();
         PriorEffect partner = verdict.partner();
-        // A partner without a due time is on a worklist, and was never attempted by the service.
-        boolean isRepetition = false;
-        if (kind == WithheldKind.UNCHANGED_EFFECT && partner != null && partner.dueMillis() != 0) {
-            isRepetition = addLatePairing(emit, partner.effectId(), true);
-            kind = isRepetition ? kind : WithheldKind.CHANGED_EFFECT;
-        } else if (kind == null && partner != null && partner.status() != EffectStatus.CANCELLED) {
-            isRepetition = addLatePairing(emit, partner.effectId(), false);
-            kind = isRepetition ? WithheldKind.UNCHANGED_EFFECT : null;
-        }
-        // An emit that repeats an effect without an id stands for that effect from now on.
-        long partnerId = partner != null
-                ? partner.effectId()
-                : kind == WithheldKind.UNCHANGED_EFFECT ? emit.effectId() : Ids.NONE;
-        long effectId = kind == WithheldKind.UNCHANGED_EFFECT ? partnerId : emit.effectId();
-        boolean isDeferred = kind == null && !mayLackAbortedEffects();
-        boolean isWithheld = kind != null || isDeferred;
-        if (isWithheld || partner != null) {
-            pairedEmits.add(new PairedEmit(
-                    outputIndex,
-                    effectId,
-                    isWithheld && !isRepetition,
-                    partner != null && partner.payloadDigest() == effect.payloadDigest(),
-                    new PairedEmit.Pairing(
-                            emit.type(),
-                            payloadDigest,
-                            partnerId,
-                            partner == null ? 0 : partner.payloadDigest(),
-                            kind == WithheldKind.CHANGED_EFFECT)));
-        }
-        if (kind != null && !isRepetition) {
-            records.add(createRecord(kind, emit, effectId));
-            if (kind.needsSignOff()) {
-                listedEmits.add(emit);
-            }
-        } else if (isDeferred) {
-            deferredEmits.add(
-                    new StreamRecord.DeferredEmit(emit, runIdsByCancelledId.getOrDefault(partnerId, Ids.NONE)));
-        }
-        return isWithheld ? effectId : Ids.NONE;
-    }
-
-    private boolean mayLackAbortedEffects() {
-        KeyedRun run = call.keyedRun;
-        return run != null && run.followsAbortedRun() && KeyedCommandExpiry.mayHaveExpiredEffects(run, timeMillis);
-    }
-
-    /** A new run does not know which repair has aborted its predecessor, and takes the newest. */
-    private StreamRecord.Withheld createRecord(WithheldKind kind, Op.Emit emit, long effectId) {
-        return new StreamRecord.Withheld(
-                call.epoch,
-                Objects.requireNonNull(call.keyedRun).firstRequestId(),
-                call.request.id(),
-                call.key,
-                kind,
-                emit.type(),
+        long partnerId = partner == null ? Ids.NONE : partner.effectId();
+        boolean isEqual = verdict.kind() == WithheldKind.UNCHANGED_EFFECT;
+        // A partner without a due time was on a worklist, and was never attempted by the service.
+        boolean isRepetition = partner != null
+                && partner.status() != EffectStatus.CANCELLED
+                && partner.dueMillis() != 0
+                && addLatePairing(emit, partnerId, isEqual);
+        boolean isListed = !isRepetition && verdict.kind() != null;
+        long effectId = isRepetition ? partnerId : emit.effectId();
+        pairedEmits.add(new PairedEmit(
+                outputIndex,
                 effectId,
-                emit.payload());
+                !isRepetition,
+                partner != null && partner.payloadDigest() == effect.payloadDigest(),
+                new PairedEmit.Pairing(
+                        emit.type(),
+                        payloadDigest,
+                        partnerId,
+                        partner == null ? 0 : partner.payloadDigest(),
+                        isListed)));
+        if (!isRepetition) {
+            deferredEffects.add(new StreamRecord.DeferredEffect(
+                    effectId,
+                    emit.type(),
+                    emit.delayMillis(),
+                    runIdsByCancelledId.getOrDefault(partnerId, Ids.NONE),
+                    isListed));
+        }
+        return effectId;
     }
 
     private EffectRule loadRule() {

@@ -19,13 +19,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what the store keeps for idempotency keys that have expired, and for steps that no attempt has followed, a
- * page per tick. The effects of a command whose first run is undone stay as long as that repair's closure, because a
- * resubmission of a later run needs them. Owner thread only.
+ * page per tick. The effects of a command whose first run is undone stay as long as that repair's closure, because the
+ * descendants of a later run need them. Owner thread only.
  */
 final class KeyedCommandExpiry {
     private static final long INTERVAL_MILLIS = 60_000;
@@ -87,7 +88,7 @@ final class KeyedCommandExpiry {
             Set<Long> pendingIds = rows.stream().map(Row::getRequestId).collect(Collectors.toCollection(TreeSet::new));
             Set<Long> undoneIds = new HashSet<>();
             for (long id : pendingIds) {
-                parts.repair.lookups.add(new RequestInfo(id, Ids.NONE, "", TraceId.NONE), 0, (undone, _) -> {
+                lookUpUndone(parts, id, undone -> {
                     if (undone) {
                         undoneIds.add(id);
                     }
@@ -147,11 +148,18 @@ final class KeyedCommandExpiry {
         context = parts.context;
     }
 
-    /**
-     * Returns whether a store may lack effects of the runs before {@code run}, at the cluster time {@code timeMillis}.
-     */
-    static boolean mayHaveExpiredEffects(KeyedRun run, long timeMillis) {
-        return timeMillis - Ids.getTimeMillis(run.firstRequestId()) >= EFFECT_LIFETIME_MILLIS;
+    /** Tells {@code onResult} whether the store may have lost effects of the runs before {@code run} by now. */
+    static void checkEffectsExpired(CallComponents parts, KeyedRun run, Consumer<Boolean> onResult) {
+        if (parts.context.getClusterMillis() - Ids.getTimeMillis(run.firstRequestId()) < EFFECT_LIFETIME_MILLIS) {
+            onResult.accept(false);
+        } else {
+            lookUpUndone(parts, run.firstRequestId(), undone -> onResult.accept(!undone));
+        }
+    }
+
+    private static void lookUpUndone(CallComponents parts, long requestId, Consumer<Boolean> onResult) {
+        parts.repair.lookups.add(
+                new RequestInfo(requestId, Ids.NONE, "", TraceId.NONE), 0, (undone, _) -> onResult.accept(undone));
     }
 
     /** Only while the shard is dispatching. */

@@ -72,23 +72,13 @@ final class StepRecorder {
             boolean failed = output != null && output.outcome() != Outcome.OK;
             commitCommandStep(step, failed ? step.executor.getObservations() : ops, result, output);
             call.transcript.observedTimeMillis = 0;
-            for (StreamRecord.Withheld record : step.getWithheld(failed)) {
-                call.writePosition = session.stream.appendAttached(record);
-                context.count(Counter.EFFECTS_NOT_REPEATED);
-            }
-            for (Op.Emit emit : failed ? List.<Op.Emit>of() : step.getListedEmits()) {
-                var listed = new StreamRecord.DeferredEmit(emit, Ids.NONE);
-                call.writePosition = session.stream.appendAttached(
-                        new StreamRecord.EmitListed(createDeferral(call, List.of(listed))));
-            }
+
             if (!failed && !step.getLatePairings().isEmpty()) {
                 step.getLatePairings().forEach(_ -> context.count(Counter.EFFECTS_NOT_REPEATED));
                 call.writePosition = parts.repair.pairings.appendAttached(
                         new StreamRecord.EffectsPaired(call.epoch, step.getLatePairings()));
             }
-            if (!failed && !step.getDeferredEmits().isEmpty()) {
-                recordDeferredEmits(call, step.getDeferredEmits());
-            }
+
         } else if (!ops.isEmpty() && trackingEnabled) {
             call.underRepair |= parts.repair.isUnderRepair(call.key, ops);
             parts.queryBuffer.add(new QueryRead(
@@ -190,6 +180,9 @@ final class StepRecorder {
             recordRequestEnd(call, output);
         }
         applyOps(step, record, position);
+        if (!details.pairedEmits().isEmpty() && !step.getDeferredEffects().isEmpty()) {
+            deferEffects(call, record.timestamp(), step.getDeferredEffects());
+        }
     }
 
     private void onEmitsPaired(Call call, long position) {
@@ -198,15 +191,11 @@ final class StepRecorder {
         }
     }
 
-    private static StreamRecord.EmitsDeferred createDeferral(Call call, List<StreamRecord.DeferredEmit> emits) {
-        return new StreamRecord.EmitsDeferred(
-                call.key, call.handler, call.request, Objects.requireNonNull(call.keyedRun), call.epoch, emits);
-    }
-
-    private void recordDeferredEmits(Call call, List<StreamRecord.DeferredEmit> emits) {
-        StreamRecord.EmitsDeferred record = createDeferral(call, emits);
+    private void deferEffects(Call call, long timestamp, List<StreamRecord.DeferredEffect> effects) {
+        var record = new StreamRecord.EffectsDeferred(
+                call.key, call.path, call.request, Objects.requireNonNull(call.keyedRun), timestamp, effects);
         call.writePosition = session.stream.appendAttached(record);
-        parts.deferredEffects.addEmits(record, call.writePosition);
+        parts.deferredEffects.addEffects(record, call.writePosition);
     }
 
     /**
@@ -220,7 +209,6 @@ final class StepRecorder {
         return output != null
                 || hasReadTime(step)
                 || call.transcript.hasUnrepeatableReply()
-                || !step.getPairedEmits().isEmpty()
                 || !step.executor.getOps().isEmpty()
                 || call.transcript.recordCount == 0
                 || result instanceof StepResult.Await
@@ -297,7 +285,7 @@ final class StepRecorder {
                 call.keyedRun,
                 point,
                 call.mayHaveOrphans,
-                hasEmits ? listDeferredOps(step) : List.of(),
+                List.of(),
                 hasSeed ? call.transcript.randomSeed : 0,
                 needsAncestry(call, ops) ? call.getAncestry(context.info.service()) : Ancestry.NONE,
                 call.stepCount == 1 && recordIndex == 0 ? call.cause : null,
@@ -311,23 +299,6 @@ final class StepRecorder {
             isNeeded = ops.get(index) instanceof Op.Send || ops.get(index) instanceof Op.Emit;
         }
         return isNeeded;
-    }
-
-    private static List<StepDetails.DeferredOp> listDeferredOps(ActiveStep step) {
-        List<StreamRecord.DeferredEmit> emits = step.getDeferredEmits();
-        if (emits.isEmpty()) {
-            return List.of();
-        }
-        List<StepDetails.DeferredOp> deferredOps = new ArrayList<>();
-        int withheldCount = 0;
-        for (int index = 0; deferredOps.size() < emits.size(); index++) {
-            StepDetails.PairedEmit paired = step.getPairedEmits().get(index);
-            if (paired.effectId() == emits.get(deferredOps.size()).emit().effectId()) {
-                deferredOps.add(new StepDetails.DeferredOp(index, step.executor.countOpsBeforeWithheld(withheldCount)));
-            }
-            withheldCount += paired.withheld() ? 1 : 0;
-        }
-        return deferredOps;
     }
 
     /** Adds a child's outcome to its marker, or lists a client's command that cannot be completed. */
@@ -352,7 +323,7 @@ final class StepRecorder {
 
     private void applyOps(ActiveStep step, StreamRecord.Step record, long position) {
         Call call = step.call;
-        for (Op op : record.ops()) {
+        for (Op op : record.details().omitRepetitions(record.ops())) {
             switch (op) {
                 case Op.Write write -> {
                     step.key.write(write.field(), write.after(), position);
@@ -367,11 +338,7 @@ final class StepRecorder {
                                     call.keyedRun,
                                     record.details().ancestry()),
                             position);
-                case Op.Emit emit -> {
-                    if (!record.details().isRepetition(emit)) {
-                        parts.effects.add(new StoredEffect(record, emit), position);
-                    }
-                }
+                case Op.Emit emit -> parts.effects.add(new StoredEffect(record, emit), position);
                 case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {
                     continue;
                 }

@@ -205,7 +205,7 @@ final class KeyCandidates {
             lacksStatus |= call != null && call.wasRemoved() && marker == null && !candidate.isInOutbox;
             candidate.isRecordedAsUnchanged = marker != null && marker.epoch() == epoch;
             effects.add(candidate);
-        } else if (!marker.status().isReversed()) {
+        } else if (!marker.status().isReversed() && marker.status() != EffectStatus.HELD) {
             effects.add(createCandidate(
                     original.getKind(), original.createEffect(marker.status() == EffectStatus.UNKNOWN), null));
         }

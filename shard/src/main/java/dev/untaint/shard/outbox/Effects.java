@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  * in {@link EffectHolds} -> deferred -> in {@link EffectHolds}                       while its request runs
  * waiting -> draining -> waiting                                                    during a split
  * waiting -> suspended -> waiting                                                   after a restore or a loss
+ * waiting -> undecided -> waiting                                                   while a new run's effect is deferred
  * </pre>
  */
 public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
@@ -85,6 +86,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     private DueQueue<PendingEffect> held;
     private DueQueue<PendingEffect> deferred;
     private DueQueue<PendingEffect> draining;
+    private DueQueue<PendingEffect> undecided;
     private DueQueue<PendingEffect> suspended;
     private long pendingCount;
     private long excessCount;
@@ -104,6 +106,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         held = queues.createQueue();
         deferred = queues.createQueue();
         draining = queues.createQueue();
+        undecided = queues.createQueue();
         suspended = queues.createQueue();
         duplicates = new DuplicateEffects(session, context, host, this);
     }
@@ -201,8 +204,16 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     public void releaseHeldEffects() {
         holds.releaseAll();
         draining = queues.retireQueue(draining);
+        undecided = queues.retireQueue(undecided);
         waiting.retireQueues();
         requeueRetiredEntries();
+    }
+
+    /** Deferred effects have been admitted. */
+    public void requeueUndecidedEffects() {
+        undecided = queues.retireQueue(undecided);
+        requeueRetiredEntries();
+        startAttempts();
     }
 
     /** Keeps an effect that {@link EffectHolds} has found tainted, until {@link #discardHolds}. */
@@ -295,6 +306,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
         unstoredTombstoneIds.remove(effectId);
         removalPositions.putAndMoveToLast(effectId, position);
+        host.onEffectRemoved(effectId);
     }
 
     /** Replaces the pending effect that the last record has resolved. */
@@ -421,6 +433,8 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         String type = entry.stored.emit().type();
         if (host.isKeyDraining(entry.stored.key())) {
             draining.add(entry);
+        } else if (host.isDeferred(entry.id)) {
+            undecided.add(entry);
         } else if (host.isMemberEffect(entry.stored)) {
             retryLater(entry); // The repair removes it.
         } else if (holds.needsCheck(entry.clearedPolicyVersion)) {

@@ -33,6 +33,12 @@ public interface OutboxHost {
     /** Returns whether the activated repair has yet to resolve the effect. */
     boolean isMemberEffect(StoredEffect effect);
 
+    /** Returns whether the effect of a new run awaits the decision whether it is executed. */
+    boolean isDeferred(long effectId);
+
+    /** The last record has taken the pending effect out of the outbox. */
+    void onEffectRemoved(long effectId);
+
     int getEpoch();
 
     Policy getPolicy();

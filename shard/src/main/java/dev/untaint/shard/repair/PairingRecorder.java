@@ -3,8 +3,11 @@ package dev.untaint.shard.repair;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.store.PairingLayout;
+import dev.untaint.model.store.StoredEffect;
+import dev.untaint.model.store.Table;
 import dev.untaint.protocol.message.StreamMessage.Commit;
 import dev.untaint.shard.effect.IrreversibleIndex;
 import dev.untaint.shard.effect.PairingDecision;
@@ -88,6 +91,52 @@ public final class PairingRecorder {
     /** Returns the position of the last outcome that this session has recorded, or 0. */
     public long getOutcomePosition() {
         return outcomePosition;
+    }
+
+    /** A deferred effect of {@code key} can be held at any time, so no repair may resolve it without a pairing. */
+    public void onEffectDeferred(String key) {
+        keys.add(key);
+    }
+
+    /** Replaces a deferred effect, which the store must have, by its held emit. */
+    public void holdDeferredEffect(StreamRecord.EffectsDeferred deferred) {
+        long id = deferred.effects().getFirst().effectId();
+        Op.Emit op = StoredEffect.CODEC
+                .decode(Objects.requireNonNull(context.store.get(Table.EFFECT.createKey(id))))
+                .emit();
+        EffectPairing stored = PairingLayout.readEffectPairing(context.store, deferred.key(), id);
+        EffectPairing.Emit paired = stored == null ? null : stored.emit();
+        // A repair may have paired it with the emit of another call, or of another request.
+        EffectPairing.Emit emit = paired == null
+                ? new EffectPairing.Emit(
+                        deferred.request(),
+                        deferred.callPath(),
+                        id,
+                        op.payload(),
+                        deferred.timestamp(),
+                        new byte[0],
+                        id,
+                        deferred.run())
+                : new EffectPairing.Emit(
+                        paired.request(),
+                        paired.callId(),
+                        paired.index(),
+                        paired.payload(),
+                        paired.timestamp(),
+                        paired.tieOrder(),
+                        id,
+                        deferred.run());
+        var pairing = new EffectPairing(
+                deferred.key(),
+                createLateSource(),
+                new EffectPairing.Kind(op.type(), op.delayMillis()),
+                null,
+                emit,
+                EffectStatus.HELD,
+                false,
+                null);
+        repair.effects.remove(id, session.stream.append(new StreamRecord.EmitHeld(pairing)));
+        onRecorded(pairing);
     }
 
     void onTick(long nowMillis) {

@@ -114,7 +114,7 @@ public final class RepairFollower {
     }
 
     /** The group has no closure up to the result. */
-    int getExpiredEpoch() {
+    public int getExpiredEpoch() {
         return directive == null ? 0 : directive.expiredEpoch();
     }
 

@@ -32,11 +32,8 @@ public interface RepairHost {
     /** Returns whether a split holds the calls and effects of {@code key}. */
     boolean isKeyDraining(String key);
 
-    /** Creates the effect of the one emit of {@code record}, which a new run has put on a worklist. */
+    /** Creates the effect of the one emit of {@code record}, which a new run of an earlier release has listed. */
     void releaseListedEmit(StreamRecord.EmitsDeferred record);
-
-    /** Returns whether the activated repair may have to cancel a deferred emit. */
-    boolean hasUnresolvedEmits();
 
     /** Returns the longest hold of the last activated repair. */
     long getLongestHoldMillis();

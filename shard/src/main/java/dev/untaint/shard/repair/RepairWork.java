@@ -161,8 +161,7 @@ final class RepairWork {
                 && feed.deliveries.isEmpty()
                 && resolver.isDone()
                 && pairer.isDone()
-                && expiredEffects.isDone()
-                && !repair.host.hasUnresolvedEmits();
+                && expiredEffects.isDone();
     }
 
     private void finish() {

@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
-import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -187,9 +186,8 @@ class AbortedEffectsTest {
         scenario.runFor(15_000);
 
         assertThat(scenario.listDeliveredPayloads()).containsExactly("1");
-        assertThat(scenario.listDurableRecords(OTHER, StreamRecord.Withheld.class))
-                .map(StreamRecord.Withheld::kind)
-                .containsExactly(WithheldKind.CHANGED_EFFECT);
+        assertThat(scenario.listDurableRecords(OTHER, StreamRecord.EmitHeld.class))
+                .hasSize(1);
     }
 
     private static Instruction createEmit(long payload) {

@@ -15,13 +15,13 @@ import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.change.ChangeSummary;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.Repair;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.EffectBatch;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.message.CallMessage;
@@ -130,7 +130,7 @@ class DeferredEffectsTest {
 
     @ParameterizedTest
     @EnumSource(names = {"NONE", "RESTART", "MOVE", "SPLIT"})
-    void repairCancelsAnEmitThatHasNoDecisionAndAResubmitStopsItsRequest(Event event) {
+    void repairCancelsAnEmitThatHasNoDecisionAndAResubmitHoldsIt(Event event) {
         Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
         Scenario.Hold responses = holdResponsesOfOtherShard();
@@ -140,14 +140,16 @@ class DeferredEffectsTest {
 
         int repairId = incidents.runRepair(SECOND);
         assertThat(listStatuses()).containsExactly(EffectStatus.CANCELLED);
-        assertResubmitStopsOneRequest(repairId);
+        assertResubmitStopsNoRequest(repairId);
         responses.release();
+        scenario.runFor(10_000);
+        assertThat(incidents.listExecutedPayloads()).isEmpty();
 
-        incidents.assertEffects(List.of(), List.of());
+        scenario.releaseHeldWork();
+        incidents.assertEffects(List.of("pay"), List.of());
     }
 
     @Test
-    @ExpectedFailure(message = "the stopped requests")
     void replayRerunsANewRunWithADeferredEmit() {
         Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
@@ -160,6 +162,35 @@ class DeferredEffectsTest {
         assertThat(getLastCounts().replay().stoppedRequests())
                 .as("the stopped requests")
                 .isZero();
+    }
+
+    @Test
+    void replayPairsTheListedEmitOfANewRunLikeAHeldOne() {
+        Program program = createChangedPayout();
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
+        scenario.runFor(10_000);
+
+        scenario.runRepair(RepairKind.REPLAY, SECOND);
+
+        assertThat(getLastCounts().replay().stoppedRequests()).isZero();
+        assertThat(incidents.listExecutedPayloads()).containsExactly("88");
+        scenario.releaseHeldWork();
+        incidents.assertEffects(List.of("88", "80"), List.of("80"));
+    }
+
+    @Test
+    void revertHoldsTheListedEmitThatARemovalHasCancelled() {
+        Program program = createChangedPayout();
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
+        scenario.runFor(10_000);
+
+        scenario.runRepair(RepairKind.REVERT, incidents.runRepair(SECOND));
+
+        assertThat(incidents.listExecutedPayloads()).containsExactly("88");
+        scenario.releaseHeldWork();
+        incidents.assertEffects(List.of("88", "80"), List.of("80"));
     }
 
     @Test
@@ -188,7 +219,7 @@ class DeferredEffectsTest {
         Scenario.Hold responses = holdResponsesOfOtherShard();
         incidents.completeRun(program);
 
-        assertResubmitStopsOneRequest(incidents.runRepair(SECOND));
+        assertResubmitStopsNoRequest(incidents.runRepair(SECOND));
         responses.release();
 
         incidents.assertEffects(List.of("88"), List.of());
@@ -208,9 +239,14 @@ class DeferredEffectsTest {
         Scenario.Hold responses = holdResponsesOfOtherShard();
         incidents.completeRun(program);
         scenario.getShard(key).getProcess().crash();
-        incidents.runRepair(SECOND);
-        incidents.runRepair("third");
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(now -> new Selector(SECOND, 0, now, null, null), true, _ -> {});
+        scenario.runFor(10_000);
         scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntil(
+                "the repair is done",
+                () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
         scenario.waitUntilServing(key);
         responses.release();
     }
@@ -227,9 +263,9 @@ class DeferredEffectsTest {
         incidents.assertEffects(List.of("88"), List.of("80"));
     }
 
-    private void assertResubmitStopsOneRequest(long repairId) {
+    private void assertResubmitStopsNoRequest(long repairId) {
         scenario.runRepair(RepairKind.RESUBMIT, repairId);
-        assertThat(getLastCounts().replay().stoppedRequests()).isOne();
+        assertThat(getLastCounts().replay().stoppedRequests()).isZero();
     }
 
     private TraceCounts getLastCounts() {

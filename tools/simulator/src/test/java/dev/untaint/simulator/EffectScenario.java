@@ -113,11 +113,10 @@ final class EffectScenario {
         return List.copyOf(payloads.values());
     }
 
-    /** Returns the payload of each withheld effect on any worklist. */
+    /** Returns the payload of each emit that a new run has listed. */
     List<String> listWorklistPayloads() {
-        return streamRecords(StreamRecord.Withheld.class)
-                .filter(withheld -> withheld.kind().needsSignOff())
-                .map(withheld -> new String(withheld.payload(), StandardCharsets.UTF_8))
+        return streamRecords(StreamRecord.EmitHeld.class)
+                .map(held -> new String(held.pairing().getEmitPayload(), StandardCharsets.UTF_8))
                 .toList();
     }
 

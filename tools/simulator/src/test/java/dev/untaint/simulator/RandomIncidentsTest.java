@@ -7,8 +7,9 @@ import static dev.untaint.simulator.EffectScenario.setFlag;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.model.record.EffectPairing;
+import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StreamRecord;
-import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.simulator.fault.FaultInjector;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -17,13 +18,13 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -169,7 +170,7 @@ class RandomIncidentsTest {
 
     @Test
     void executesOrListsEachSurvivingEmitOnce() {
-        Set<WithheldKind> kinds = EnumSet.noneOf(WithheldKind.class);
+        long listedCount = 0;
         int maxRunCount = 0;
         long repetitionCount = 0;
         Map<String, Long> coverage = new TreeMap<>();
@@ -179,10 +180,12 @@ class RandomIncidentsTest {
             for (Command command : run.commands) {
                 maxRunCount = Math.max(maxRunCount, command.attempts.size());
             }
-            run.incidents.streamRecords(StreamRecord.Withheld.class).forEach(withheld -> kinds.add(withheld.kind()));
+            listedCount +=
+                    run.incidents.streamRecords(StreamRecord.EmitHeld.class).count();
             repetitionCount += run.incidents
                     .streamRecords(StreamRecord.Step.class)
-                    .filter(step -> step.ops().stream().anyMatch(step.details()::isRepetition))
+                    .filter(step ->
+                            step.details().pairedEmits().stream().anyMatch(StepDetails.PairedEmit::isRepetition))
                     .count();
         }
         assertThat(maxRunCount).isGreaterThan(2);
@@ -196,7 +199,7 @@ class RandomIncidentsTest {
                         "new child",
                         "unsent child"))
                 .allSatisfy(rule -> assertThat(coverage.get(rule)).as(rule).isPositive());
-        assertThat(kinds).contains(WithheldKind.CHANGED_EFFECT);
+        assertThat(listedCount).isPositive();
     }
 
     /** Each has failed once. In 847, a repair undoes a request of a new run before it repeats an executed effect. */
@@ -206,13 +209,33 @@ class RandomIncidentsTest {
         runAndCheck(seed);
     }
 
+    /** Returns the payloads of the listed emits that no release or repair has taken off their worklists. */
+    private static List<String> listHeldPayloads(EffectScenario incidents) {
+        Map<Long, String> payloadsById = new HashMap<>();
+        incidents.streamRecords(StreamRecord.class).forEach(record -> {
+            switch (record) {
+                case StreamRecord.EmitHeld(EffectPairing held) ->
+                    payloadsById.put(held.getEffectId(), new String(held.getEmitPayload(), StandardCharsets.UTF_8));
+                case StreamRecord.EffectReleased released ->
+                    payloadsById.remove(released.pairing().getEffectId());
+                case StreamRecord.EffectsPaired paired ->
+                    paired.pairings().stream()
+                            .filter(pairing -> pairing.emit() != null)
+                            .forEach(pairing ->
+                                    payloadsById.remove(pairing.emit().heldId()));
+                default -> {}
+            }
+        });
+        return List.copyOf(payloadsById.values());
+    }
+
     private static Run runAndCheck(long seed) {
         var run = new Run(seed);
         run.runIncidents();
 
         assertThat(run.scenario.getSimulation().finish()).as("seed %d", seed).isEmpty();
         List<String> executed = run.incidents.listExecutedPayloads();
-        List<String> listed = run.incidents.listWorklistPayloads();
+        List<String> listed = listHeldPayloads(run.incidents);
         for (Command command : run.commands) {
             for (String payload : command.payloads) {
                 int executedCount = Collections.frequency(executed, payload);

@@ -17,6 +17,7 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
@@ -51,17 +52,16 @@ class RepeatedEffectsTest {
         }
     }
 
-    /** A replay cannot reproduce a call with a withheld or deferred emit, so the request stays removed. */
     @Test
-    void resubmissionStopsANewRunThatRepeatedAnEffect() {
+    void resubmissionRestoresANewRunThatRepeatedAnEffect() {
         Program program = Program.createCommand(
                 A, READ_FIRST, READ_SECOND, emitPayout("deposit", 0), SLEEP, emitPayout("rest", DELAY_MILLIS));
         incidents.abortRun(program, FIRST);
         incidents.completeRun(program);
         removeAndResubmit(SECOND);
 
-        assertThat(countStoppedRequests()).isOne();
-        assertPayloads(List.of("deposit"), List.of());
+        assertThat(countStoppedRequests()).isZero();
+        assertPayloads(List.of("deposit"), List.of("rest"));
     }
 
     @Test
@@ -105,12 +105,7 @@ class RepeatedEffectsTest {
         scenario.runFor(100);
         long repairId = scenario.runRepair(RepairKind.REMOVE, SECOND);
         assertThat(scenario.waitForOutcome(newRun)).isEqualTo(Outcome.OK);
-        Cluster cluster = scenario.getCluster();
-        Stream.of(cluster.getLogNodes(), cluster.getShardNodes())
-                .flatMap(List::stream)
-                .forEach(node ->
-                        node.getClock().setWallOffsetMillis(Duration.ofHours(49).toMillis()));
-        scenario.runFor(130_000);
+        advanceClocks(Duration.ofHours(49));
         scenario.runRepair(RepairKind.RESUBMIT, repairId);
         scenario.releaseHeldWork();
         scenario.runFor(DELAY_MILLIS);
@@ -121,8 +116,40 @@ class RepeatedEffectsTest {
                 .isEmpty();
     }
 
+    /** The forgery has made the child pay 99 at once. */
     @Test
-    void resubmissionStopsANewRunWhoseDeferredEffectWasCancelled() {
+    void lateChildOfANewRunListsItsChangedEffectAndExecutesOneOfAnotherType() {
+        scenario.runCommand(USER, A, setFlag("honest", true));
+        scenario.runCommand(FIRST, A, setFlag("honest", false));
+        Instruction lateChild = sendChild(
+                B,
+                Duration.ofHours(49).toMillis(),
+                emitPayout("80", 0),
+                new Instruction.Emit(EffectType.RESERVATION, 0, "seat"));
+        Program program = Program.createCommand(
+                A,
+                callKey(A, requireFlag(FIRST), sendChild(B, 0, emitPayout("99", 0))),
+                callKey(A, requireFlag("honest"), lateChild),
+                SLEEP);
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
+
+        advanceClocks(Duration.ofHours(49));
+
+        assertThat(incidents.listExecutedPayloads()).containsExactly("99", "seat");
+        assertThat(incidents.listWorklistPayloads()).containsExactly("80");
+    }
+
+    private void advanceClocks(Duration offset) {
+        Cluster cluster = scenario.getCluster();
+        Stream.of(cluster.getLogNodes(), cluster.getShardNodes())
+                .flatMap(List::stream)
+                .forEach(node -> node.getClock().setWallOffsetMillis(offset.toMillis()));
+        scenario.runFor(130_000);
+    }
+
+    @Test
+    void resubmissionHoldsTheCancelledEffectOfANewRun() {
         Program program = Program.createCommand(
                 A,
                 READ_FIRST,
@@ -133,8 +160,8 @@ class RepeatedEffectsTest {
         incidents.completeRun(program);
         removeAndResubmit(SECOND);
 
-        assertThat(countStoppedRequests()).isOne();
-        assertPayloads(List.of(), List.of());
+        assertThat(countStoppedRequests()).isZero();
+        assertPayloads(List.of(), List.of("fee"));
     }
 
     @Test

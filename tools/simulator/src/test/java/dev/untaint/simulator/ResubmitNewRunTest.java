@@ -24,22 +24,19 @@ class ResubmitNewRunTest {
 
     private static final Instruction SLEEP = new Instruction.Sleep(10_000);
 
-    /**
-     * Each case has the instructions after the first instalment, and the numbers of executed instalments and stopped
-     * requests. A call with an additional emit of the new run cannot be reproduced.
-     */
+    /** Each case has the instructions after the first instalment, and the number of executed instalments. */
     static Stream<Arguments> listInstalments() {
         return Stream.of(
-                argumentSet("none", List.of(SLEEP), 1, 0),
-                argumentSet("in the new run", List.of(SLEEP, PAY), 2, 1),
-                argumentSet("in a child of the new run", List.of(SLEEP, sendChild(A, 0, PAY)), 2, 1),
-                argumentSet("cancelled", List.of(SLEEP, sendChild(A, 0, emitPayout("pay", 20_000))), 1, 1),
-                argumentSet("in a child of the aborted run", List.of(sendChild(A, 0, PAY), SLEEP), 2, 0));
+                argumentSet("none", List.of(SLEEP), 1),
+                argumentSet("in the new run", List.of(SLEEP, PAY), 2),
+                argumentSet("in a child of the new run", List.of(SLEEP, sendChild(A, 0, PAY)), 2),
+                argumentSet("cancelled", List.of(SLEEP, sendChild(A, 0, emitPayout("pay", 20_000))), 2),
+                argumentSet("in a child of the aborted run", List.of(sendChild(A, 0, PAY), SLEEP), 2));
     }
 
     @ParameterizedTest
     @MethodSource("listInstalments")
-    void resubmitRepeatsNoEqualInstalment(List<Instruction> instructions, int expectedCount, long stoppedCount) {
+    void resubmitRepeatsNoEqualInstalment(List<Instruction> instructions, int expectedCount) {
         var incidents = new EffectScenario();
         Scenario scenario = incidents.scenario;
         List.of("first", "second").forEach(forger -> scenario.runCommand(forger, A, setFlag(forger, true)));
@@ -54,7 +51,7 @@ class ResubmitNewRunTest {
         scenario.releaseHeldWork();
 
         Repair resubmit = scenario.getCluster().getDurableState().getRepairs().getLast();
-        assertThat(resubmit.findCommit().counts().replay().stoppedRequests()).isEqualTo(stoppedCount);
+        assertThat(resubmit.findCommit().counts().replay().stoppedRequests()).isZero();
         incidents.assertEffects(Collections.nCopies(expectedCount, "pay"), List.of());
     }
 }

@@ -13,7 +13,6 @@ import static dev.untaint.simulator.Tampering.copyStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.MetadataCommand;
-import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.simulator.invariant.Violation;
@@ -45,15 +44,15 @@ class ResumptionInvariantTest {
     }
 
     @Test
-    void reportsTwoStepsOfOneDeferredEffect() {
-        List<Op> emits = new ArrayList<>();
-        rewriteSteps(step -> {
-            if (!step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH)) {
-                return step;
-            }
-            emits.addAll(step.ops());
-            return copyStep(step, step.callPath(), List.of(emits.getFirst()));
-        });
+    void reportsTwoDecisionsOfOneDeferredEffect() {
+        List<StreamRecord.EffectAdmitted> admissions = new ArrayList<>();
+        scenario.getCluster()
+                .getNetwork()
+                .addFilter(
+                        envelope -> Tampering.rewriteRecords(envelope, StreamRecord.EffectAdmitted.class, admission -> {
+                            admissions.add(admission);
+                            return admissions.getFirst();
+                        }));
         scenario.runCommand(FORGER, A, setFlag("forged", true));
         Program program = Program.createCommand(
                 A, new Instruction.Get("forged"), SLEEP, callKey(B, emitPayout("first", 0), emitPayout("second", 0)));
@@ -61,7 +60,9 @@ class ResumptionInvariantTest {
         incidents.abortRun(program, FORGER);
         incidents.completeRun(program);
 
-        assertThat(listViolations()).singleElement().asString().endsWith("has two steps");
+        assertThat(scenario.getSimulation().finish())
+                .map(Violation::description)
+                .anyMatch(description -> description.contains("has two decisions"));
     }
 
     private void setRetired(boolean isRetired) {

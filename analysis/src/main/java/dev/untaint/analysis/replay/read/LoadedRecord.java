@@ -80,9 +80,9 @@ public final class LoadedRecord {
         return lacksHandler() ? "@" + timestamp : getStep().callPath();
     }
 
-    /** Returns whether the ops lack an emit of the handler. A later step without a handler may have it instead. */
+    /** Returns whether the ops lack an emit of the handler, as up to schema version 11. */
     public boolean hasWithheldEmit() {
-        return getStep().details().pairedEmits().stream().anyMatch(StepDetails.PairedEmit::withheld);
+        return !getStep().listOmittedEmits().isEmpty();
     }
 
     public StepAccesses getAccesses() {

@@ -4,6 +4,7 @@ import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.EffectStatus;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,13 @@ public record RowVersion(long number, State state, List<RowEvent> events) {
     public boolean isRepeated() {
         RowEvent last = findLastEvent();
         return last != null && last.kind() == RowEvent.Kind.PAIRED;
+    }
+
+    /** Returns whether a surviving request has the withheld emit again, which neither has nor shares an effect. */
+    boolean isRepeatedWithoutEffect() {
+        return isRepeated()
+                && Objects.requireNonNull(findLastEvent()).isLate()
+                && events.stream().noneMatch(event -> event.kind() == RowEvent.Kind.RESOLVED);
     }
 
     boolean isAmbiguous() {

@@ -29,6 +29,9 @@ public final class Worklist {
     /** Such an effect has a row only if its outcome was unknown. */
     public static final String UNCHANGED_STATUS = ReportRow.Effect.formatStatus(EffectStatus.UNCHANGED);
 
+    /** The status of the event with which a repair restores the request of an emit that its step lacks. */
+    public static final String RESTORED_STATUS = "restored";
+
     public static final String HELD_STATUS = ReportRow.Effect.formatStatus(EffectStatus.HELD);
 
     /** The category of such a row has the receiving service, and the handler as its type. */
@@ -178,10 +181,10 @@ public final class Worklist {
 
     public RowVersion getVersion(long effectId, Category category) {
         RowVersion version = versionsById.getOrDefault(effectId, RowVersion.INITIAL);
-        // No later repair makes a missing booking. A withheld emit that is repeated is again as it was listed.
+        // No later repair makes a missing booking. An omitted emit that is repeated or restored is as it was listed.
         return category.status().equals(ReportRow.Pairing.RECONCILIATION_FAILED)
                         || (WITHHELD_STATUSES.contains(category.status())
-                                && version.isRepeated()
+                                && version.isRepeatedWithoutEffect()
                                 && !version.isAmbiguous())
                 ? new RowVersion(RowVersion.INITIAL_NUMBER, RowVersion.State.ACTIVE, version.events())
                 : version;

@@ -16,7 +16,7 @@ export const STOP_REASONS = {
   old_record_format: "An earlier release recorded it",
   seed_missing: "An earlier release did not record its random seed",
   cause_changed: "An effect caused it, and the corrected history lacks or changes that effect",
-  withheld_emit: "It ran anew after an abort, and an effect of it was deferred or listed",
+  withheld_emit: "An earlier release has recorded it without an emit that was deferred or listed",
   still_running: "It had not ended",
   record_incomplete: "A record of it is missing",
 };

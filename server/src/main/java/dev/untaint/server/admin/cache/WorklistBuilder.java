@@ -6,9 +6,11 @@ import dev.untaint.analysis.report.scan.ReportException;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.analysis.report.worklist.RowEvent;
 import dev.untaint.analysis.report.worklist.Worklist;
+import dev.untaint.analysis.selection.GroupHistory;
 import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.control.group.RetainedWorklists.Verdict;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Rerun;
 import dev.untaint.model.record.WithheldKind;
@@ -30,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -42,7 +45,7 @@ public final class WorklistBuilder {
     /** Lists the effects of the repair of {@code epoch} after its records have begun to expire. */
     public static final String EXPIRED_PART = "worklist/expired";
 
-    /** Lists the child requests that the repair of {@code epoch} holds or has held, and the emits that sign-offs hold. */
+    /** Lists the child requests that the repair of {@code epoch} holds or has held, and the rows of emits that are in no report. */
     public static final String HELD_PART = "worklist/held";
 
     /** The recorded outcome of an abandoned effect. */
@@ -50,6 +53,9 @@ public final class WorklistBuilder {
 
     /** The key of an abandoned effect, which the row of a removal lacks. */
     public static final String KEY_MEMBER = "abandoned_key";
+
+    /** The {@link Verdict}s on the request of a withheld emit, oldest first. */
+    public static final String VERDICTS_MEMBER = "verdicts";
 
     /** A {@link RowEvent}. */
     public static final String EVENT_MEMBER = "event";
@@ -184,7 +190,7 @@ public final class WorklistBuilder {
         if (row.has(UNRESPONSIVE_MEMBER)) {
             String shardName = Json.getText(row, UNRESPONSIVE_MEMBER);
             gaps.addUnresponsiveShard(shardName, "shard " + shardName + " has not listed its held child requests");
-        } else if (row.has("sender")) {
+        } else if (!Json.getText(row, "status").equals(Worklist.HELD_STATUS)) {
             addRow(row);
         } else if (worklist.addLateRow(WorklistSection.getCategory(row), WorklistSection.getEffectId(row))) {
             rows.addLine(Json.MAPPER.writeValueAsBytes(row));
@@ -205,7 +211,9 @@ public final class WorklistBuilder {
             RowEvent event = Json.MAPPER.treeToValue(row.path(EVENT_MEMBER), RowEvent.class);
             long effectId = WorklistSection.getEffectId(row);
             if (row.has(WITHHELD_MEMBER)) {
-                releasedIds.add(effectId);
+                if (event.epoch() < subject.epoch()) {
+                    releasedIds.add(effectId);
+                }
                 addEarlyEvent(effectId, event);
             } else if (isListed(effectId)) {
                 worklist.addEvent(effectId, event);
@@ -219,22 +227,39 @@ public final class WorklistBuilder {
     }
 
     /**
-     * A withheld emit is on the worklist of its epoch, unless it repeats an effect. Either is also on the worklist of
-     * the repair that undoes its request.
+     * A withheld emit, which its step lacks, is on the worklist of its epoch, unless it repeats an effect. Either is also
+     * on the worklist of each repair that undoes its request.
      */
     private void addWithheldEmit(ObjectNode row) {
         int epoch = row.remove(EPOCH_MEMBER).asInt();
         boolean mayHaveAlias = row.remove(ALIAS_MEMBER).asBoolean();
         long effectId = WorklistSection.getEffectId(row);
         String status = Json.getText(row, "status");
+        List<Verdict> verdicts = row.remove(VERDICTS_MEMBER)
+                .valueStream()
+                .map(verdict -> Json.MAPPER.treeToValue(verdict, Verdict.class))
+                .filter(verdict -> epochsByRepairId.containsKey(verdict.repairId()))
+                .toList();
+        boolean isRemoved = !verdicts.isEmpty() && verdicts.getLast().isRemoved();
+        RequestRows.addUndoingRepair(row, isRemoved ? verdicts.getLast().repairId() : GroupHistory.NO_REPAIR);
+        int lastEpoch = epoch;
+        boolean isUndoneHere = false;
         // The repair that undoes an expired request gives its effect a status of its own.
-        Integer undoingEpoch = status.equals(EXPIRED_REQUEST_STATUS)
-                ? null
-                : epochsByRepairId.get(RequestRows.getUndoingRepairId(row));
+        for (Verdict verdict : status.equals(EXPIRED_REQUEST_STATUS) ? List.<Verdict>of() : verdicts) {
+            lastEpoch = Objects.requireNonNull(epochsByRepairId.get(verdict.repairId()));
+            isUndoneHere |= lastEpoch == subject.epoch() && verdict.isRemoved();
+            if (lastEpoch > subject.epoch()) {
+                addEarlyEvent(
+                        effectId,
+                        verdict.isRemoved()
+                                ? new RowEvent(lastEpoch, false, RowEvent.Kind.LISTED, Worklist.UNDONE_STATUS)
+                                : new RowEvent(lastEpoch, true, RowEvent.Kind.PAIRED, Worklist.RESTORED_STATUS));
+            }
+        }
         if (!status.equals(REPEATED_STATUS)) {
             knownIds.add(effectId);
             addBytes(0);
-        } else if (undoingEpoch == null) {
+        } else if (!isRemoved) {
             // A surviving request relies on the effect, whichever others are undone.
             addEarlyEvent(
                     effectId,
@@ -244,15 +269,13 @@ public final class WorklistBuilder {
                             RowEvent.Kind.PAIRED,
                             Json.formatConstant(EffectStatus.UNCHANGED)));
         }
-        if (mayHaveAlias && Math.max(epoch, undoingEpoch == null ? 0 : undoingEpoch) >= subject.epoch()) {
+        if (mayHaveAlias && Math.max(epoch, lastEpoch) >= subject.epoch()) {
             contentDigestsByAlias.put(effectId, computeContentDigest(row));
         }
-        if (undoingEpoch != null && undoingEpoch > subject.epoch()) {
-            addEarlyEvent(effectId, new RowEvent(undoingEpoch, false, RowEvent.Kind.LISTED, Worklist.UNDONE_STATUS));
-        }
+
         if (epoch == subject.epoch()) {
             addRow(row);
-        } else if (undoingEpoch != null && undoingEpoch == subject.epoch() && !isListed(effectId)) {
+        } else if (isUndoneHere && !isListed(effectId)) {
             undoneRows.add(row.put("status", Worklist.UNDONE_STATUS));
             addBytes(Json.MAPPER.writeValueAsBytes(row).length);
         }

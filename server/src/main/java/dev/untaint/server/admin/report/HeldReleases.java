@@ -83,7 +83,7 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
                 && last.status().equals(Worklist.UNCHANGED_STATUS)
                 && worklist.awaitsOutcome(id)
                 && worklist.outcomes.findKey(id) != null;
-        boolean isHeld = last == null
+        boolean isHeld = last == null || last.status().equals(Worklist.RESTORED_STATUS)
                 ? STATUSES.contains(category.status())
                 : last.status().equals(WorklistBuilder.RELEASED_STATUS)
                         && (STATUSES.contains(category.status()) || worklist.outcomes.findKey(id) != null);

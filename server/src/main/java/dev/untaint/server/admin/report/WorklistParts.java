@@ -5,13 +5,16 @@ import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.worklist.RowEvent;
+import dev.untaint.analysis.report.worklist.Worklist;
 import dev.untaint.analysis.selection.GroupHistory;
 import dev.untaint.control.group.LogGroup;
 import dev.untaint.control.group.RetainedWorklists;
+import dev.untaint.control.group.RetainedWorklists.Verdict;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.record.WithheldKind;
@@ -21,7 +24,6 @@ import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.cache.WorklistBuilder;
 import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.admin.format.RequestRows;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
@@ -30,6 +32,7 @@ import io.javalin.http.Context;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,8 +43,8 @@ final class WorklistParts {
     static final String VERSION_PATH = AccessControl.INTERNAL_PATH + "worklist-version";
 
     private interface RecordVisitor {
-        /** {@code undoingRepairId} is 0 unless an expired closure has the request of a withheld effect. */
-        void visitRecord(ShardInfo shard, StreamRecord record, long undoingRepairId);
+        /** {@code verdicts} are those of the expired closures on the request of a withheld effect. */
+        void visitRecord(ShardInfo shard, StreamRecord record, List<Verdict> verdicts);
     }
 
     private final AdminServices services;
@@ -61,13 +64,14 @@ final class WorklistParts {
             int lastEpoch = getLastEpoch(context);
             GroupHistory repairs = services.openHistory();
             return json -> {
-                forEachRecord(1, lastEpoch, (shard, record, undoingRepairId) -> {
+                forEachRecord(1, lastEpoch, (shard, record, expiredVerdicts) -> {
                     if (record instanceof StreamRecord.Withheld withheld
                             && withheld.kind().isEffect()) {
-                        long repairId = undoingRepairId != 0
-                                ? undoingRepairId
-                                : repairs.findUndoingRepairId(withheld.requestId());
-                        Json.writeLine(json, RequestRows.addUndoingRepair(convertWithheld(shard, withheld), repairId));
+                        List<Verdict> verdicts = new ArrayList<>(expiredVerdicts);
+                        verdicts.addAll(Verdict.listAll(repairs.getClosures(), withheld.requestId()));
+                        Json.writeLine(
+                                json,
+                                convertWithheld(shard, withheld).putPOJO(WorklistBuilder.VERDICTS_MEMBER, verdicts));
                     }
                     streamEvents(record, epoch).forEach(row -> Json.writeLine(json, row));
                 });
@@ -153,14 +157,14 @@ final class WorklistParts {
         Topology topology = services.local().readGroup(LogGroup::getTopology);
         for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
-                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), 0);
+                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), List.of());
                 return true;
             });
         }
         for (RetainedWorklists.Entry entry :
                 services.local().readGroup(LogGroup::getRetainedWorklists).entries()) {
             if (firstEpoch <= entry.epoch() && entry.epoch() <= lastEpoch) {
-                visitor.visitRecord(topology.getShard(entry.shardId()), entry.decodeRecord(), entry.undoingRepairId());
+                visitor.visitRecord(topology.getShard(entry.shardId()), entry.decodeRecord(), entry.listVerdicts());
             }
         }
     }
@@ -183,11 +187,30 @@ final class WorklistParts {
                 Stream.of(HeldChildRows.convertChild(shard, resolved.child()));
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()
-                        .filter(pairing -> pairing.source().isLate() && pairing.status() == EffectStatus.HELD)
-                        .map(pairing ->
-                                RowJson.convertPairing(ReportRow.Pairing.createFinalRow(shard.service(), pairing)));
+                        .filter(pairing -> isUndoneListing(pairing)
+                                || (pairing.source().isLate() && pairing.status() == EffectStatus.HELD))
+                        .map(pairing -> convertHeldEmit(
+                                shard,
+                                pairing,
+                                isUndoneListing(pairing) ? Worklist.UNDONE_STATUS : Worklist.HELD_STATUS));
+            case StreamRecord.EmitHeld(EffectPairing pairing) ->
+                Stream.of(convertHeldEmit(shard, pairing, Json.formatConstant(WithheldKind.CHANGED_EFFECT)));
             default -> Stream.empty();
         };
+    }
+
+    private static ObjectNode convertHeldEmit(ShardInfo shard, EffectPairing pairing, String status) {
+        KeyedRun run = Objects.requireNonNull(pairing.emit()).keyedRun();
+        ObjectNode row = RowJson.convertPairing(new ReportRow.Pairing(shard.service(), pairing, status));
+        return run == null ? row : row.put("original_request_id", Json.formatRequestId(run.firstRequestId()));
+    }
+
+    /** Returns whether a repair has cancelled a new run's listed emit, which a person may have executed. */
+    private static boolean isUndoneListing(EffectPairing pairing) {
+        return pairing.isReported()
+                && pairing.status() == EffectStatus.CANCELLED
+                && pairing.emit() != null
+                && pairing.emit().isListedByNewRun();
     }
 
     /** Returns the events and outcomes of {@code record} that follow the repair of {@code epoch}. */
@@ -246,6 +269,8 @@ final class WorklistParts {
         }
         if (pairing.isReplacedByRelease()) {
             sink.accept(convertEvent(pairing, RowEvent.Kind.RESOLVED, WorklistBuilder.RELEASED_STATUS));
+        } else if (source.epoch() > epoch && isUndoneListing(pairing)) {
+            sink.accept(convertEvent(pairing, RowEvent.Kind.LISTED, Worklist.UNDONE_STATUS));
         } else if (source.isLate()
                 // The other late pairings belong to an outcome.
                 ? pairing.effect() != null && emit != null

@@ -107,6 +107,12 @@ final class EffectLedger {
         }
     }
 
+    /** Holds the emit of an effect that was never attempted, and frees its id. */
+    void removeEffect(long effectId) {
+        withdrawEffect(effectId);
+        effectsById.remove(effectId);
+    }
+
     boolean isWithdrawn(long effectId) {
         Effect effect = effectsById.get(effectId);
         return effect != null && effect.isWithdrawn;

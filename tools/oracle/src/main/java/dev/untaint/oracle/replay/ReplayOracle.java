@@ -130,6 +130,11 @@ public final class ReplayOracle {
         addOutput(signOffEpoch, () -> effects.withdrawEffect(effectId));
     }
 
+    /** Declares that a new run has listed its emit. That is then held, and only a release creates {@code effectId}. */
+    public synchronized void holdDeferredEmit(int epoch, long effectId) {
+        addOutput(epoch, () -> effects.removeEffect(effectId));
+    }
+
     /** Declares that an operator released the held child {@code heldId}, as the request {@code requestId}. */
     public synchronized void releaseChild(int releaseEpoch, long heldId, long requestId) {
         addOutput(releaseEpoch, () -> {

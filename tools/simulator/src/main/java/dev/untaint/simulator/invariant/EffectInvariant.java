@@ -33,18 +33,14 @@ final class EffectInvariant implements Invariant {
     public void check(RunRecord run, Consumer<String> report) {
         Map<Long, List<EffectSink.Delivery>> deliveries =
                 run.deliveries().stream().collect(Collectors.groupingBy(EffectSink.Delivery::effectId));
-        // A repair does not wait for a shard that is down and has only a deferred emit, which it never attempts.
-        Set<Long> undecidedIds = UndecidedEmit.listEmits(run).stream()
-                .map(undecided -> undecided.emit().effectId())
-                .collect(Collectors.toSet());
+
         Map<Long, List<EffectRow>> rowsByEffect = new TreeMap<>();
         for (EffectRow row : EffectRow.listAll(run)) {
             if (row.hasEffect() && row.isListed() && !row.endsReconciliation()) {
                 List<EffectRow> rows = rowsByEffect.computeIfAbsent(row.effectId(), _ -> new ArrayList<>());
                 if (!row.isLate()
                         && (rows.stream().anyMatch(other -> other.epoch() == row.epoch())
-                                || (row.timestamp() > run.getDurableState().getDoneTimestamp(row.epoch())
-                                        && !undecidedIds.contains(row.effectId())))) {
+                                || row.timestamp() > run.getDurableState().getDoneTimestamp(row.epoch()))) {
                     report.accept("an effect is reported twice, or after its repair was done: " + row);
                 }
                 rows.add(row);

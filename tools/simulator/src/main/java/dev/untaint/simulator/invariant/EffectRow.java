@@ -29,6 +29,8 @@ record EffectRow(
         run.forEachRecord(StreamRecord.class, (durable, record) -> {
             if (record instanceof StreamRecord.EffectsPaired paired) {
                 paired.pairings().forEach(pairing -> rows.add(create(durable, pairing)));
+            } else if (record instanceof StreamRecord.EmitHeld held) {
+                rows.add(create(durable, held.pairing()));
             } else if (record instanceof StreamRecord.EffectReleased released) {
                 rows.add(create(durable, released.pairing()));
             } else {

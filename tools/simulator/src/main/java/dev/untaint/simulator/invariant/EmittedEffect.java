@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** An effect that a step has emitted or deferred, or that an operator has released. */
+/** An effect that a step has emitted and not listed, or that an operator has released. */
 record EmittedEffect(Key key, long requestId, Op.Emit emit) {
     static List<EmittedEffect> listAll(RunRecord run) {
         List<EmittedEffect> effects = new ArrayList<>();
@@ -23,9 +23,10 @@ record EmittedEffect(Key key, long requestId, Op.Emit emit) {
                 }
             }
         });
-        UndecidedEmit.listEmits(run)
-                .forEach(undecided -> effects.add(new EmittedEffect(
-                        new Key(undecided.service(), undecided.key()), undecided.requestId(), undecided.emit())));
+        run.forEachRecord(
+                StreamRecord.EmitHeld.class,
+                (_, held) -> effects.removeIf(
+                        effect -> effect.emit.effectId() == held.pairing().getEffectId()));
         List<EffectResumption> resumptions = EffectResumption.listAll(run.getDurableState());
         run.forEachRecord(StreamRecord.EffectReleased.class, (durable, released) -> {
             EffectPairing pairing = released.pairing();

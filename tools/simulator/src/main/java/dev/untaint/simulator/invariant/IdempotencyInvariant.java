@@ -10,6 +10,7 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectSink;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,10 +18,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * All attempts with one idempotency key get one response, and start another run only after one that changed nothing, or
@@ -34,6 +37,17 @@ final class IdempotencyInvariant implements Invariant {
     private record Content(EmitTarget target, String key, long payloadDigest) {}
 
     private record Effect(long id, Content content, long dueMillis, boolean attempted) {}
+
+    /**
+     * What became of the effects.
+     *
+     * @param attemptedIds those that have reached the outside world or a worklist, and are not compensated
+     * @param uncertainIds also those whose attempt was recorded, and then lost in a crash
+     * @param admissionTimestamps by the id of a deferred effect
+     * @param listedIds the deferred effects that were listed after a lookup, and not because a closure may have expired
+     */
+    private record Facts(
+            Set<Long> attemptedIds, Set<Long> uncertainIds, Map<Long, Long> admissionTimestamps, Set<Long> listedIds) {}
 
     @Override
     public String getPromise() {
@@ -68,50 +82,54 @@ final class IdempotencyInvariant implements Invariant {
                         .add(durable);
             }
         });
-        Set<Long> attemptedIds = new HashSet<>();
-        run.deliveries().forEach(delivery -> attemptedIds.add(delivery.effectId()));
-        run.deliveries().stream()
-                .filter(delivery -> delivery.isCompensation() && delivery.isSuccessful())
-                .forEach(delivery -> attemptedIds.remove(delivery.effectId()));
-        run.forEachRecord(StreamRecord.Withheld.class, (_, withheld) -> {
-            if (withheld.kind().needsSignOff()) {
-                attemptedIds.add(withheld.effectId());
-            }
-        });
-        Set<Long> listedDeferredIds = collectListedDeferredIds(run);
+        Facts facts = collectFacts(run);
         runsByKey.forEach((key, runs) -> {
             runs.values().stream()
                     .limit(runs.size() - 1L)
                     .filter(steps -> !mayRunAnew(run, steps))
                     .forEach(steps -> report.accept(key + " ran again after " + steps.getFirst()));
-            checkEffects(key, runs.values(), attemptedIds, listedDeferredIds, report);
+            checkEffects(key, runs.values(), facts, report);
         });
     }
 
-    /** Omits those that a shard must list: it was down during their repair, or a closure may have expired. */
-    private static Set<Long> collectListedDeferredIds(RunRecord run) {
-        Set<Long> deferredIds = new HashSet<>();
-        Set<Long> listedIds = new HashSet<>();
-        run.forEachRecord(
-                StreamRecord.EmitsDeferred.class,
-                (_, record) -> record.emits()
-                        .forEach(deferred -> deferredIds.add(deferred.emit().effectId())));
-        run.forEachRecord(StreamRecord.Withheld.class, (durable, withheld) -> {
-            if (withheld.kind().needsSignOff()
-                    && deferredIds.contains(withheld.effectId())
-                    && !isUndoneBefore(run, withheld.requestId(), durable)
-                    && Ids.getTimeMillis(withheld.effectId())
-                            >= run.getDurableState().getExpiredBeforeMillis()) {
-                listedIds.add(withheld.effectId());
+    private static Facts collectFacts(RunRecord run) {
+        var facts = new Facts(new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashSet<>());
+        Set<Long> lookedUpIds = new HashSet<>();
+        run.deliveries().forEach(delivery -> facts.attemptedIds.add(delivery.effectId()));
+        run.forEachRecord(StreamRecord.class, (durable, record) -> {
+            switch (record) {
+                case StreamRecord.EffectAttempted attempted -> facts.uncertainIds.add(attempted.effectId());
+                case StreamRecord.EffectAdmitted admitted ->
+                    facts.admissionTimestamps.put(admitted.effectId(), durable.timestamp());
+                case StreamRecord.EffectsDeferred deferred ->
+                    deferred.effects().stream()
+                            .filter(effect -> !effect.isListed())
+                            .forEach(effect -> lookedUpIds.add(effect.effectId()));
+                case StreamRecord.EmitHeld held -> {
+                    long id = held.pairing().getEffectId();
+                    facts.attemptedIds.add(id);
+                    facts.uncertainIds.add(id);
+                    if (lookedUpIds.contains(id)
+                            && Ids.getTimeMillis(id) >= run.getDurableState().getExpiredBeforeMillis()) {
+                        facts.listedIds.add(id);
+                    }
+                }
+                default -> {}
             }
         });
-        return listedIds;
-    }
-
-    private static boolean isUndoneBefore(RunRecord run, long requestId, DurableRecord durable) {
-        return run.model().isMember(requestId)
-                && run.getDurableState().getCommitTimestamp(run.model().getRemovalEpoch(requestId))
-                        < durable.timestamp();
+        for (EffectSink.Delivery delivery : run.deliveries()) {
+            if (delivery.isCompensation() && delivery.isSuccessful()) {
+                facts.attemptedIds.remove(delivery.effectId());
+                facts.uncertainIds.remove(delivery.effectId());
+            }
+        }
+        // A release or a sign-off can say that an attempted effect is not in force.
+        for (EffectRow row : EffectRow.listAll(run)) {
+            if (row.isLate() && row.status().isReversed()) {
+                facts.attemptedIds.remove(row.effectId());
+            }
+        }
+        return facts;
     }
 
     private static boolean mayRunAnew(RunRecord run, List<DurableRecord> records) {
@@ -129,41 +147,51 @@ final class IdempotencyInvariant implements Invariant {
     }
 
     private static void checkEffects(
-            String key,
-            Collection<List<DurableRecord>> runs,
-            Set<Long> attemptedIds,
-            Set<Long> listedDeferredIds,
-            Consumer<String> report) {
+            String key, Collection<List<DurableRecord>> runs, Facts facts, Consumer<String> report) {
         List<Effect> earlierEffects = new ArrayList<>();
         for (List<DurableRecord> records : runs) {
             List<Effect> effects = new ArrayList<>();
-            Set<Long> repeatedIds = new HashSet<>();
+            Map<Long, Long> repetitionTimestamps = new HashMap<>();
+            for (DurableRecord durable : records) {
+                ((StreamRecord.Step) durable.record())
+                        .details().pairedEmits().stream()
+                                .filter(StepDetails.PairedEmit::samePayload)
+                                .forEach(paired ->
+                                        repetitionTimestamps.putIfAbsent(paired.getPartnerId(), durable.timestamp()));
+            }
             for (DurableRecord durable : records) {
                 var step = (StreamRecord.Step) durable.record();
-                for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
-                    StepDetails.PairedEmit.Pairing pairing = Objects.requireNonNull(paired.pairing());
-                    if ((paired.isRepetition() && paired.samePayload()) || (paired.withheld() && !paired.isListed())) {
-                        repeatedIds.add(paired.effectId());
-                    } else if (paired.withheld() && attemptedIds.contains(paired.effectId())) {
-                        Content content = createContent(durable, pairing.type(), pairing.payloadDigest());
-                        effects.add(new Effect(paired.effectId(), content, 0, true));
-                        if (listedDeferredIds.contains(paired.effectId())
-                                && hasRepeatedAll(content.target, earlierEffects, repeatedIds)) {
-                            report.accept(key + " lists " + paired + " without a reason in " + durable);
-                        }
-                    }
-                }
+                Set<Long> deferredIds = step.details().pairedEmits().stream()
+                        .map(StepDetails.PairedEmit::effectId)
+                        .collect(Collectors.toSet());
                 for (Op op : step.details().omitRepetitions(step.ops())) {
                     if (op instanceof Op.Emit emit) {
-                        var effect = new Effect(
-                                emit.effectId(),
-                                createContent(durable, emit.type(), Rerun.PriorEffect.computeDigest(emit.payload())),
-                                emit.getDueMillis(),
-                                attemptedIds.contains(emit.effectId()));
-                        effects.add(effect);
-                        if ((step.request().rerun() == null || !step.hasHandlerRun())
-                                && !mayExecute(effect, earlierEffects, repeatedIds)) {
+                        long id = emit.effectId();
+                        Content content =
+                                createContent(durable, emit.type(), Rerun.PriorEffect.computeDigest(emit.payload()));
+                        var effect = new Effect(id, content, emit.getDueMillis(), facts.attemptedIds.contains(id));
+                        Long admission = deferredIds.contains(id)
+                                ? facts.admissionTimestamps.get(id)
+                                : (Long) durable.timestamp();
+                        if (admission != null || effect.attempted) {
+                            effects.add(effect);
+                        }
+                        if (admission != null
+                                && !mayExecute(
+                                        effect,
+                                        earlierEffects,
+                                        other -> repetitionTimestamps.getOrDefault(other, Long.MAX_VALUE)
+                                                <= admission)) {
                             report.accept(key + " repeats an attempted effect in " + durable);
+                        }
+                        if (facts.listedIds.contains(id)
+                                && hasRepeatedAll(
+                                        content.target,
+                                        earlierEffects,
+                                        other -> facts.uncertainIds.contains(other.id),
+                                        other -> repetitionTimestamps.getOrDefault(other, Long.MAX_VALUE)
+                                                < durable.timestamp())) {
+                            report.accept(key + " lists " + emit + " without a reason in " + durable);
                         }
                     }
                 }
@@ -179,19 +207,21 @@ final class IdempotencyInvariant implements Invariant {
                 payloadDigest);
     }
 
-    private static boolean mayExecute(Effect effect, List<Effect> earlierEffects, Set<Long> repeatedIds) {
+    private static boolean mayExecute(Effect effect, List<Effect> earlierEffects, LongPredicate isRepeated) {
         List<Effect> equalEffects = earlierEffects.stream()
                 .filter(earlier -> earlier.content.equals(effect.content))
                 .toList();
         boolean replacesCancelledEffect = equalEffects.stream().noneMatch(Effect::attempted)
                 && equalEffects.stream()
                         .anyMatch(earlier -> earlier.dueMillis <= effect.dueMillis + Timestamps.MAX_SKEW_MILLIS);
-        return replacesCancelledEffect || hasRepeatedAll(effect.content.target, earlierEffects, repeatedIds);
+        return replacesCancelledEffect
+                || hasRepeatedAll(effect.content.target, earlierEffects, Effect::attempted, isRepeated);
     }
 
-    private static boolean hasRepeatedAll(EmitTarget target, List<Effect> earlierEffects, Set<Long> repeatedIds) {
+    private static boolean hasRepeatedAll(
+            EmitTarget target, List<Effect> earlierEffects, Predicate<Effect> isAttempted, LongPredicate isRepeated) {
         return earlierEffects.stream()
-                .filter(earlier -> earlier.attempted && earlier.content.target.equals(target))
-                .allMatch(earlier -> repeatedIds.contains(earlier.id));
+                .filter(earlier -> isAttempted.test(earlier) && earlier.content.target.equals(target))
+                .allMatch(earlier -> isRepeated.test(earlier.id));
     }
 }

@@ -22,10 +22,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +37,6 @@ final class PairingInvariant implements Invariant {
     @Override
     public void check(RunRecord run, Consumer<String> report) {
         List<EffectRow> rows = EffectRow.listAll(run);
-        // The oracle does not know a deferred emit that never entered an outbox. EffectInvariant checks its status.
-        Set<Long> exemptIds = UndecidedEmit.listEmits(run).stream()
-                .map(undecided -> undecided.emit().effectId())
-                .collect(Collectors.toSet());
 
         for (CorrectedHistories.Epoch epoch : run.histories().getEpochs()) {
             RepairResult expected = epoch.result();
@@ -50,7 +44,7 @@ final class PairingInvariant implements Invariant {
                     rows.stream().filter(row -> row.isKnownTo(expected.epoch())).toList();
             List<EffectRow> statusRows =
                     knownRows.stream().filter(row -> !row.endsReconciliation()).toList();
-            checkPairs(expected, statusRows, exemptIds, report);
+            checkPairs(expected, statusRows, report);
             ReplayInvariant.compareRows(
                     run,
                     expected.epoch(),
@@ -80,8 +74,7 @@ final class PairingInvariant implements Invariant {
     }
 
     /** A status holds until a later one replaces it, or until its effect leaves the pairing. */
-    private static void checkPairs(
-            RepairResult expected, List<EffectRow> rows, Set<Long> exemptIds, Consumer<String> report) {
+    private static void checkPairs(RepairResult expected, List<EffectRow> rows, Consumer<String> report) {
         Map<Long, Pair> pairs = new TreeMap<>();
         rows.stream().filter(EffectRow::hasEffect).forEach(row -> {
             boolean isSettled = row.epoch() < expected.epoch() && row.status().isReversed();
@@ -92,7 +85,7 @@ final class PairingInvariant implements Invariant {
         Map<Long, Pair> expectedPairs = expected.effects().pairs();
         Stream.concat(pairs.keySet().stream(), expectedPairs.keySet().stream())
                 .distinct()
-                .filter(id -> !exemptIds.contains(id) && !Objects.equals(pairs.get(id), expectedPairs.get(id)))
+                .filter(id -> !Objects.equals(pairs.get(id), expectedPairs.get(id)))
                 .forEach(id -> report.accept("in epoch " + expected.epoch() + ", effect " + id + " has the report "
                         + pairs.get(id) + ", expected " + expectedPairs.get(id)));
     }

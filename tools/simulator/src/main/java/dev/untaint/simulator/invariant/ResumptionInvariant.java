@@ -1,6 +1,5 @@
 package dev.untaint.simulator.invariant;
 
-import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.StepDetails;
@@ -13,7 +12,6 @@ import dev.untaint.simulator.workload.Program;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,13 +49,7 @@ final class ResumptionInvariant implements Invariant {
                 report.accept("a step ran twice: " + durable);
             }
         });
-        Set<Long> deferredEffectIds = new HashSet<>();
-        run.forEachOp(Op.Emit.class, (step, emit) -> {
-            if (step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH)
-                    && !deferredEffectIds.add(emit.effectId())) {
-                report.accept("the deferred effect " + emit.effectId() + " has two steps");
-            }
-        });
+
         run.forEachRecord(StreamRecord.RequestInterrupted.class, (_, record) -> report.accept("it has " + record));
         for (SentChild child : SentChild.listAll(run.getDurableState())) {
             if (run.model().getClosures().stream().noneMatch(child::isRemovedBy)) {

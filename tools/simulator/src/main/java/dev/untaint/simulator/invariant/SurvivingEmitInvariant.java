@@ -39,7 +39,8 @@ final class SurvivingEmitInvariant implements Invariant {
         Map<Long, Content> contentsById = collectEffects(run);
         Set<Long> usedIds = new HashSet<>();
         run.forEachOp(Op.Emit.class, (step, emit) -> {
-            if (step.hasHandlerRun() && !run.model().isMember(step.request().id())) {
+            if (step.details().pairedEmits().isEmpty()
+                    && !run.model().isMember(step.request().id())) {
                 usedIds.add(emit.effectId());
             }
         });
@@ -64,23 +65,25 @@ final class SurvivingEmitInvariant implements Invariant {
         });
     }
 
-    /** Each deferred emit has at most one decision. {@link EffectInvariant} checks those that have none. */
+    /** Each deferred effect has one decision, unless a repair has ended it first, and no attempt before that. */
     private static void checkDeferredEmits(RunRecord run, Consumer<String> report) {
-        Map<Long, Integer> decisionCounts = new HashMap<>();
-        run.forEachOp(Op.Emit.class, (_, emit) -> decisionCounts.merge(emit.effectId(), 1, Integer::sum));
-        run.forEachRecord(StreamRecord.Withheld.class, (_, withheld) -> {
-            if (withheld.kind().needsSignOff()) {
-                decisionCounts.merge(withheld.effectId(), 1, Integer::sum);
+        Set<Long> undecidedIds = new HashSet<>();
+        run.forEachRecord(StreamRecord.class, (durable, record) -> {
+            boolean isLegal = switch (record) {
+                case StreamRecord.EffectsDeferred deferred ->
+                    deferred.effects().stream().allMatch(effect -> undecidedIds.add(effect.effectId()));
+                case StreamRecord.EffectAdmitted admitted -> undecidedIds.remove(admitted.effectId());
+                case StreamRecord.EmitHeld held ->
+                    undecidedIds.remove(held.pairing().getEffectId());
+                case StreamRecord.EffectAttempted attempted -> !undecidedIds.contains(attempted.effectId());
+                default -> true;
+            };
+            if (!isLegal) {
+                report.accept("a deferred effect has two decisions, or an attempt without one: " + durable);
             }
+            EffectBatch.forEachStatus(record, resolved -> undecidedIds.remove(resolved.effectId()));
         });
-        run.forEachRecord(StreamRecord.EmitsDeferred.class, (durable, record) -> {
-            for (StreamRecord.DeferredEmit deferred : record.emits()) {
-                int count = decisionCounts.getOrDefault(deferred.emit().effectId(), 0);
-                if (count > 1) {
-                    report.accept(deferred + " has " + count + " decisions: " + durable);
-                }
-            }
-        });
+        undecidedIds.forEach(id -> report.accept("the deferred effect " + id + " has no decision"));
     }
 
     private static Map<Long, Content> collectEffects(RunRecord run) {
@@ -92,12 +95,7 @@ final class SurvivingEmitInvariant implements Invariant {
                 }
             }
         });
-        run.forEachRecord(StreamRecord.Withheld.class, (durable, withheld) -> {
-            if (withheld.kind().needsSignOff()) {
-                contentsById.put(
-                        withheld.effectId(), new Content(durable, withheld.key(), withheld.name(), withheld.payload()));
-            }
-        });
+
         run.forEachRecord(
                 StreamRecord.class,
                 (_, record) -> EffectBatch.forEachStatus(record, resolved -> {

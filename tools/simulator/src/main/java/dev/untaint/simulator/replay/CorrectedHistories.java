@@ -100,6 +100,8 @@ public final class CorrectedHistories {
             if (durable.record() instanceof StreamRecord.EffectsPaired paired
                     && paired.pairings().stream().anyMatch(EffectPairing::isReplacedByRelease)) {
                 replacedIds.put(durable.shard(), paired.pairings().getFirst().getEffectId());
+            } else if (durable.record() instanceof StreamRecord.EmitHeld held) {
+                oracle.holdDeferredEmit(held.epoch(), held.pairing().getEffectId());
             } else if (durable.record() instanceof StreamRecord.EffectOutcomeRecorded outcome
                     && !outcome.isExecuted()) {
                 oracle.cancelUnexecutedEffect(outcome.epoch(), outcome.effectId());
@@ -209,8 +211,7 @@ public final class CorrectedHistories {
 
     /** Returns false if the request has not ended, or provably lacks the record of a step of its programs. */
     public boolean isComplete(long requestId) {
-        return records.hasWithheldEmit(requestId)
-                || oracle.isComplete(requestId, createApplication.apply(deployment.getVersion()));
+        return oracle.isComplete(requestId, createApplication.apply(deployment.getVersion()));
     }
 
     private static void logEpoch(EventQueue events, Epoch epoch) {

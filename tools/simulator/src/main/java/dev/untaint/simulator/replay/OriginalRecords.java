@@ -1,8 +1,6 @@
 package dev.untaint.simulator.replay;
 
-import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
-import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.oracle.replay.RecordedStep;
@@ -12,12 +10,9 @@ import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ExecutedStep;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /** The durable steps of a run, as the oracle's originals. */
 final class OriginalRecords {
@@ -25,10 +20,6 @@ final class OriginalRecords {
     private final Map<List<Object>, Long> lastTimestamps = new HashMap<>();
     private final Map<Long, RequestInfo> requests = new HashMap<>();
     private final Map<String, TraceId> traceIds = new HashMap<>();
-    /** The deferred emits that have entered an outbox, by effect id. */
-    private final Map<Long, Op.Emit> deferredEmits = new HashMap<>();
-    /** The requests whose ops lack an emit. No code counts as reproducing any of their calls. */
-    private final Set<Long> withholdingIds = new HashSet<>();
 
     OriginalRecords(DurableState state) {
         SentChild.listAll(state).forEach(child -> requests.put(child.request().id(), child.request()));
@@ -39,19 +30,13 @@ final class OriginalRecords {
         }
     }
 
-    /** Omits each aborted step that has run again. A deferred emit counts as one of the step that has deferred it. */
+    /** Omits each aborted step that has run again.  */
     List<RecordedStep> listSteps() {
         List<RecordedStep> steps = new ArrayList<>();
         for (DurableRecord durable : stepRecords) {
             var step = (StreamRecord.Step) durable.record();
             if (!isSuperseded(step)) {
-                Stream<Op> deferred = step.details().pairedEmits().stream()
-                        .filter(StepDetails.PairedEmit::isListed)
-                        .flatMap(paired -> Stream.ofNullable(deferredEmits.get(paired.effectId())));
-                steps.add(RecordConverter.convertStep(
-                        durable.shard().service(),
-                        step,
-                        Stream.concat(step.ops().stream(), deferred).toList()));
+                steps.add(RecordConverter.convertStep(durable.shard().service(), step, step.ops()));
             }
         }
         return steps;
@@ -74,10 +59,6 @@ final class OriginalRecords {
                 && !Objects.equals(lastTimestamps.get(createStepId(step)), step.timestamp());
     }
 
-    boolean hasWithheldEmit(long requestId) {
-        return withholdingIds.contains(requestId);
-    }
-
     /** Also works for a new child, which has no record. */
     RequestInfo restoreRequest(Request request) {
         return requests.computeIfAbsent(
@@ -92,15 +73,8 @@ final class OriginalRecords {
     private void addStep(DurableRecord durable, StreamRecord.Step step) {
         requests.put(step.request().id(), step.request());
         traceIds.put(step.request().traceId().toString(), step.request().traceId());
-        if (step.hasHandlerRun()) {
-            stepRecords.add(durable);
-            lastTimestamps.put(createStepId(step), step.timestamp());
-        } else if (step.ops().getFirst() instanceof Op.Emit emit) {
-            deferredEmits.put(emit.effectId(), emit);
-        }
-        if (step.details().pairedEmits().stream().anyMatch(StepDetails.PairedEmit::withheld)) {
-            withholdingIds.add(step.request().id());
-        }
+        stepRecords.add(durable);
+        lastTimestamps.put(createStepId(step), step.timestamp());
     }
 
     private static List<Object> createStepId(StreamRecord.Step step) {

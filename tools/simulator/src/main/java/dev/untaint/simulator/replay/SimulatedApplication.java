@@ -45,10 +45,7 @@ record SimulatedApplication(
 
     @Override
     public List<Code> listVersions(CallSite call, Order order) {
-        if (call.originalPath() != null
-                && records.hasWithheldEmit(call.request().id())) {
-            return List.of();
-        }
+
         return Stream.concat(Stream.of(version), deployment.listEarlierVersions(version).reversed().stream())
                 .map(other -> new Code(
                         new SimulatedApplication(registry, deployment, other, limits, records),

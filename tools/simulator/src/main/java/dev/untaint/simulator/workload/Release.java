@@ -26,6 +26,7 @@ public record Release(String key, IntFunction<InspectionMessage> createRequest) 
                         .filter(pairing -> pairing.status() == EffectStatus.HELD)
                         .map(pairing -> createEffectRelease(pairing, 0))
                         .toList();
+            case StreamRecord.EmitHeld(EffectPairing pairing) -> List.of(createEffectRelease(pairing, 0));
             case StreamRecord.SendHeld(HeldChild child) ->
                 List.of(new Release(
                         child.key(),
