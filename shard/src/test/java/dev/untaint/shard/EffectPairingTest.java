@@ -182,6 +182,15 @@ class EffectPairingTest extends PairingFixture {
     }
 
     @Test
+    void heldEmitThatItsCallRepeatsTakesItsNewOrder() {
+        Emitter emitter = execute("k", "email", "a");
+        repair(emitter.createRerun("x", "held"));
+        repair(emitter.createRerun("y", "held"));
+
+        assertThat(repair(execute("k", "email", "b").createMember())).containsExactly("IRREVERSIBLE b -");
+    }
+
+    @Test
     void removalPairsAHeldEmitWithAMembersEffect() {
         repair(execute("k", "email", "a").createRerun("a", "b"));
         long heldId = getHeldId();

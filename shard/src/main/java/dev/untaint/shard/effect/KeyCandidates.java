@@ -48,7 +48,7 @@ final class KeyCandidates {
     /** The removed requests, and the changed calls. It is filled only if there are {@link #storedEmits}. */
     private final DigestMap changedIds;
 
-    /** The emits that this repair has recorded. */
+    /** The emits that this repair has recorded, and their held ids. */
     private final DigestMap recordedIds;
 
     private final Predicate<Op.Emit> mayHaveLostAttempt;
@@ -99,24 +99,30 @@ final class KeyCandidates {
         matcher.forEachEffect(action);
     }
 
-    /** Visits the emits without a partner, in their order. */
+    /** Visits the emits without a partner, in their order. One that repeats a held emit has its id. */
     void forEachUnpairedEmit(Consumer<EmitCandidate> action) {
         matcher.forEachUnpairedEmit((candidate, index) -> action.accept(
                 keptEmits.get(index) == 0
                         ? candidate
-                        : EmitCandidate.ofStored(lostEmits.get(keptEmits.get(index) - 1))));
+                        : new EmitCandidate(
+                                candidate.kind(),
+                                candidate
+                                        .emit()
+                                        .withHeldId(lostEmits
+                                                .get(keptEmits.get(index) - 1)
+                                                .getEffectId()))));
     }
 
-    /** Visits the pairings of the earlier emits that the changed calls do not repeat. */
-    void forEachLostEmit(Consumer<EffectPairing> action) {
+    /** Visits the pairings of the changed calls' earlier emits: the held ones that {@code areRepeated}, or the others. */
+    void forEachLostEmit(boolean areRepeated, Consumer<EffectPairing> action) {
         for (int index = 0; index < lostEmits.size(); index++) {
-            if (keptLostEmits.get(index) == 0) {
+            if ((keptLostEmits.get(index) == 1) == areRepeated) {
                 action.accept(lostEmits.get(index));
             }
         }
     }
 
-    /** A held emit that its call repeats keeps its entry, and so its id and the sign-offs of its worklist row. */
+    /** A held emit that its call repeats keeps its id, and so the sign-offs of its worklist row. */
     private void keepHeldEmits() {
         if (lostEmits.isEmpty()) {
             return;
@@ -124,7 +130,9 @@ final class KeyCandidates {
         var held = new DigestQueues(scratch, lostEmits.size());
         for (int index = 0; index < lostEmits.size(); index++) {
             EffectPairing lost = lostEmits.get(index);
-            if (lost.status() == EffectStatus.HELD) {
+            if (lost.status() == EffectStatus.HELD && recordedIds.contains(Digest.ofId(lost.getEffectId()))) {
+                keptLostEmits.put(index, 1);
+            } else if (lost.status() == EffectStatus.HELD) {
                 held.add(digestContent(EmitCandidate.ofStored(lost)), index);
             }
         }
@@ -238,6 +246,7 @@ final class KeyCandidates {
             storedEmits.add(stored);
             if (stored.source().epoch() == epoch) {
                 recordedIds.add(digestId(emit.request().id(), emit.callId(), emit.index()));
+                recordedIds.add(Digest.ofId(emit.heldId()));
             }
         }
     }

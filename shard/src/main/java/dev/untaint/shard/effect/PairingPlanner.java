@@ -88,12 +88,14 @@ public record PairingPlanner(
     }
 
     private void decideKey(String key, KeyCandidates candidates, Consumer<PairingDecision> sink) {
-        candidates.forEachLostEmit(lost -> sink.accept(decideEmit(
-                key,
-                lost.kind(),
-                Objects.requireNonNull(lost.emit()),
-                EffectStatus.CANCELLED,
-                lost.status() == EffectStatus.HELD)));
+        candidates.forEachLostEmit(
+                false,
+                lost -> sink.accept(decideEmit(
+                        key,
+                        lost.kind(),
+                        Objects.requireNonNull(lost.emit()),
+                        EffectStatus.CANCELLED,
+                        lost.status() == EffectStatus.HELD)));
         candidates.forEachEffect(candidate -> {
             PairingDecision decision = decideEffect(key, candidate);
             if (decision != null) {
@@ -102,9 +104,19 @@ public record PairingPlanner(
         });
         candidates.forEachUnpairedEmit(candidate -> {
             if (!candidate.isHeld()) {
-                sink.accept(decideEmit(key, candidate.kind(), candidate.emit(), EffectStatus.HELD, true));
+                sink.accept(decideEmit(
+                        key,
+                        candidate.kind(),
+                        candidate.emit(),
+                        EffectStatus.HELD,
+                        candidate.emit().heldId() == Ids.NONE));
             }
         });
+        // A repeated emit may have another order, so it has a new entry. After a crash, that one identifies the old.
+        candidates.forEachLostEmit(
+                true,
+                lost -> sink.accept(decideEmit(
+                        key, lost.kind(), Objects.requireNonNull(lost.emit()), EffectStatus.CANCELLED, false)));
     }
 
     /** Returns what {@link #planKey} would change of the findings of {@code service}. */

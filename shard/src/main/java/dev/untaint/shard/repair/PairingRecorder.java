@@ -158,7 +158,7 @@ public final class PairingRecorder {
         pairings.forEach(pairing -> updateOutbox(pairing, position));
         onAppended(record);
         for (EffectPairing pairing : pairings) {
-            if (commit.releasesHeld() && pairing.status() == EffectStatus.HELD) {
+            if (commit.releasesHeld() && pairing.status() == EffectStatus.HELD && pairing.isListed()) {
                 releaseEffect(pairing, session.stream::appendAttached);
             }
         }
@@ -197,7 +197,14 @@ public final class PairingRecorder {
                 : List.of(
                         cancelled,
                         new EffectPairing(
-                                stored.key(), source, stored.kind(), null, emit, EffectStatus.HELD, false, null));
+                                stored.key(),
+                                source,
+                                stored.kind(),
+                                null,
+                                emit.withHeldId(Ids.NONE),
+                                EffectStatus.HELD,
+                                false,
+                                null));
     }
 
     private EffectPairing.Source createLateSource() {
@@ -217,7 +224,11 @@ public final class PairingRecorder {
     }
 
     private static int countIds(EffectPairing pairing) {
-        return pairing.status() == EffectStatus.HELD || pairing.isReconciliationDue() ? 1 : 0;
+        return needsHeldId(pairing) || pairing.isReconciliationDue() ? 1 : 0;
+    }
+
+    private static boolean needsHeldId(EffectPairing pairing) {
+        return pairing.status() == EffectStatus.HELD && pairing.getEffectId() == Ids.NONE;
     }
 
     private EffectPairing assignId(EffectPairing pairing, LongArrayFIFOQueue ids) {
@@ -226,7 +237,7 @@ public final class PairingRecorder {
             return pairing.withReconciliation(
                     new EffectPairing.Reconciliation(ids.dequeueLong(), reconciliation.previousPayload()));
         }
-        return pairing.status() == EffectStatus.HELD
+        return needsHeldId(pairing)
                 ? pairing.withEmit(
                         Objects.requireNonNull(pairing.emit()).withHeldId(context.ids.toEffectId(ids.dequeueLong())))
                 : pairing;

@@ -23,7 +23,8 @@ public record Release(String key, IntFunction<InspectionMessage> createRequest) 
         return switch (record) {
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()
-                        .filter(pairing -> pairing.status() == EffectStatus.HELD)
+                        .filter(pairing -> pairing.status() == EffectStatus.HELD
+                                && (pairing.isListed() || pairing.source().isLate()))
                         .map(pairing -> createEffectRelease(pairing, 0))
                         .toList();
             case StreamRecord.EmitHeld(EffectPairing pairing) -> List.of(createEffectRelease(pairing, 0));
