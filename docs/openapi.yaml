@@ -10,7 +10,7 @@ paths:
   /v1/requests:
     get:
       tags: [Find]
-      description: 'Commands, about oldest first. Without `principal` or `trace_id` it scans from `from` on, also past `to`, since a child may start long after its `time`. Children that have not started are not listed.'
+      description: 'Commands, about oldest first. Without `principal` or `trace_id` it scans from `from` on, also past `to`, since a child may start long after its `time`. Children that have not started are not listed. Those that only a replay has run come last.'
       parameters:
         - $ref: '#/components/parameters/principal'
         - $ref: '#/components/parameters/trace_id'
@@ -37,7 +37,7 @@ paths:
   /v1/requests/{id}:
     get:
       tags: [Find]
-      description: 'One request, with its steps.'
+      description: 'One request, with its steps. A child that only a replay has run has one step at position 0, whose `replay` has its ops and calls.'
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
@@ -1465,7 +1465,8 @@ components:
       $ref: '#/components/schemas/Request'
       required: [input, outcome, steps, truncated]
       properties:
-        input: {}
+        input: {description: 'For a child request, the last one that it was sent with.'}
+        original_input: {description: Present if a replay has changed the input.}
         outcome: {type: [string, 'null'], description: Null if none is recorded.}
         steps: {type: array, items: {$ref: '#/components/schemas/Step'}, description: 'At most 1,000, in call-path order.'}
         truncated: {type: boolean}
@@ -1523,7 +1524,7 @@ components:
         handler: {type: [string, 'null']}
         position: {type: integer}
         time: {type: string, format: date-time}
-        request_time: {type: [string, 'null'], format: date-time, description: In a key's history. Selectors and containments compare this time.}
+        request_time: {type: [string, 'null'], format: date-time, description: Not in the export. Selectors and containments compare this time.}
         undone_by_repair: {type: [string, 'null']}
         ops: {type: array, items: {$ref: '#/components/schemas/Op'}}
         omitted_ops: {type: integer}
@@ -1576,6 +1577,8 @@ components:
         time: {type: [string, 'null'], format: date-time, description: That of the repair's cutover.}
         changes: {type: array, items: {$ref: '#/components/schemas/FieldChange'}}
         omitted_changes: {type: integer}
+        added_calls: {type: array, description: 'The writers that only this replay has run, each `{"request_id", "principal", "handler"}`. At most 100.'}
+        omitted_added_calls: {type: integer}
 
     Activation:
       type: object
@@ -1883,7 +1886,9 @@ components:
       properties:
         input: {}
         due_at: {type: [string, 'null'], format: date-time}
-        status: {enum: [ran, held]}
+        status: {enum: [ran, failed, held]}
+        outcome_after: {type: [string, 'null']}
+        output_after: {description: The message of a failure.}
 
     ExternalCall:
       type: object

@@ -193,7 +193,7 @@ declare namespace Api {
     stop_reasons: { service: string; handler: string; reason: string; requests: number; from: string; to: string }[];
     moved: number;
     proposed_pin: { service: string; field: string; requests: number } | null;
-    new_children: { service: string; handler: string; status: "ran" | "held"; requests: number }[];
+    new_children: { service: string; handler: string; status: "ran" | "failed" | "held"; requests: number }[];
     pinned_writes: { service: string; field: string; marked: boolean; writes: number }[];
   }
   interface ChangedResponse extends Request {
@@ -213,7 +213,7 @@ declare namespace Api {
     key_after: string;
   }
   interface NewChild extends Request {
-    status: "ran" | "held";
+    status: "ran" | "failed" | "held";
     due_at: string;
   }
   interface PinnedWrite extends Change {

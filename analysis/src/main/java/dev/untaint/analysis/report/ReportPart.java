@@ -86,9 +86,9 @@ public enum ReportPart {
             GroupClosure removed =
                     source.closure().engineRun() == null ? source : RemovalFilter.selectRemoved(source, scan.memory());
             if (this == LOST_REPLIES) {
-                LostReplyScan.listReplies(source, removed.closure(), output);
+                LostReplyScan.listReplies(source, output);
             } else if (this == ORPHANS) {
-                OrphanList.writePart(source, removed.closure(), output);
+                OrphanList.writePart(source, output);
             }
             runScan(removed, removed.createScan(scan.tasks(), scan.memory()), shards, output);
             if (this != MEMBER_IDS && source.mayHaveLostMemberSteps()) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +69,8 @@ public final class GroupHistory {
         this(group.getHistory(), group.getTopology(), group.getSavedClosures(), group.getExpiredBeforeMillis());
     }
 
-    private GroupHistory(History history, Topology topology, List<Closure> closures, long expiredBeforeMillis) {
+    /** {@code closures} are in epoch order. The last may be that of a plan. */
+    public GroupHistory(History history, Topology topology, List<Closure> closures, long expiredBeforeMillis) {
         this.closures = List.copyOf(closures);
         this.expiredBeforeMillis = expiredBeforeMillis;
         this.history = history;
@@ -142,30 +144,34 @@ public final class GroupHistory {
             Arrays.stream(selector.include().requestIds()).forEach(id -> visitRequest(id, stepVisitor));
             visitTraces(selector.include().traceIds(), selector.defaultFromMillis(), stepVisitor);
         }
-        if (selector.requestIds() == null
-                || selector.include() != null
-                || Arrays.stream(selector.requestIds()).anyMatch(Ids::isDerived)) {
-            visitNewChildren(selector, visitor);
-        }
+        visitNewChildren(selector, visitor);
     }
 
-    /** Visits the matches among the child requests that only a replay has sent.  */
+    /** Visits the matches among the child requests that only a replay has sent. */
     private void visitNewChildren(Selector selector, MatchVisitor visitor) {
-        Map<Long, NewChildIndex.Entry> children =
-                NewChildIndex.readEntries(reader, topology, closures, history.getEndOffset(), added -> {
-                    FoundRequest released = FoundRequest.ofChild(added.sender(), added.send());
-                    if (selector.matches(released.request())) {
-                        visitor.visit(released, findUndoingRepairId(released.getId()));
-                    }
-                });
-        children.forEach((id, child) -> {
-            byte[] input = child.input();
-            if (input != null && Ids.isDerived(id) && child.isMatchedBy(selector)) {
-                var rootCall = new FoundRequest.RootCall(
-                        child.root().service(), child.root().key(), child.handler(), input);
-                visitor.visit(new FoundRequest(child.request(), rootCall), findUndoingRepairId(id));
+        Map<Long, AddedChild> children = readAddedChildren(added -> {
+            FoundRequest released = FoundRequest.ofChild(added.sender(), added.send());
+            if (selector.matches(released.request())) {
+                visitor.visit(released, findUndoingRepairId(released.getId()));
             }
         });
+        children.forEach((id, child) -> {
+            if (Ids.isDerived(id) && child.entry().isMatchedBy(selector)) {
+                visitor.visit(child.describeRequest(), findUndoingRepairId(id));
+            }
+        });
+    }
+
+    /** Returns, by id, the child requests without an original that have run in a replay. */
+    public Map<Long, AddedChild> readStartedChildren() {
+        Map<Long, AddedChild> children = readAddedChildren(_ -> {});
+        children.values().removeIf(child -> child.runEpoch() == 0);
+        return children;
+    }
+
+    private Map<Long, AddedChild> readAddedChildren(Consumer<StreamRecord.SendAdded> onRelease) {
+        return AddedChild.collect(
+                NewChildIndex.readEntries(reader, topology, closures, history.getEndOffset(), onRelease));
     }
 
     /**

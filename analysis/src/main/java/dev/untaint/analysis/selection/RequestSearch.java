@@ -10,7 +10,10 @@ import dev.untaint.model.selector.FoundRequest;
 import dev.untaint.model.selector.RootCallFilter;
 import dev.untaint.model.selector.Selector;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -18,16 +21,43 @@ import java.util.function.Predicate;
 /**
  * Finds the commands of one log group that match a selector, by the first steps of their root calls. It uses the index
  * of the selector's one trace id or of its principal, and otherwise scans the history. It cannot stop at the end of the
- * time range: a child request has the time of its id, and may start any time later.
+ * time range: a child request has the time of its id, and may start any time later. The children
+ * that only a replay has run follow at the end, since they have no step record.
  */
 public record RequestSearch(Selector selector, RootCallFilter rootCall) {
+    /** The cursor of a child without a record is its id with this bit, which no offset has. */
+    private static final long ADDED_CHILD_BIT = 1L << 62;
+
     /**
-     * Passes each match from {@code offset} on to {@code sink}, with the offset of its record.
+     * Passes each match from {@code offset} on to {@code sink}, with the offset at which a search finds it first.
      *
      * @param isPageFull is asked after each record
      * @return the offset at which the search continues, or empty at its end
      */
     public OptionalLong searchPage(
+            GroupHistory source, long offset, ObjLongConsumer<FoundRequest> sink, BooleanSupplier isPageFull) {
+        OptionalLong nextOffset =
+                offset < ADDED_CHILD_BIT ? searchSteps(source, offset, sink, isPageFull) : OptionalLong.empty();
+        if (nextOffset.isPresent()) {
+            return nextOffset;
+        }
+        SortedMap<Long, FoundRequest> matches = new TreeMap<>();
+        source.readStartedChildren().forEach((id, child) -> {
+            FoundRequest found = child.describeRequest();
+            if (selector.matches(found.request()) && rootCall.matches(found)) {
+                matches.put(id | ADDED_CHILD_BIT, found);
+            }
+        });
+        for (Map.Entry<Long, FoundRequest> match : matches.tailMap(offset).entrySet()) {
+            sink.accept(match.getValue(), match.getKey());
+            if (isPageFull.getAsBoolean()) {
+                return OptionalLong.of(match.getKey() + 1);
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    private OptionalLong searchSteps(
             GroupHistory source, long offset, ObjLongConsumer<FoundRequest> sink, BooleanSupplier isPageFull) {
         History history = source.getHistory();
         long fromOffset =

@@ -65,6 +65,7 @@ public final class FindCommand {
                             "service",
                             "handler",
                             "key",
+                            "parent_request_id",
                             "trace_id",
                             "undone_by_repair"));
             return found ? ExitCode.OK : options.fail("no command matches");
@@ -117,6 +118,12 @@ public final class FindCommand {
             TerminalText.printLine(out, 0, "%-19s%s".formatted(member, StepText.getText(request, member)));
         }
         TerminalText.printLine(out, 0, "%-19s%s".formatted("input", StepText.formatValue(request.path("input"))));
+        if (request.has("original_input")) {
+            TerminalText.printLine(
+                    out,
+                    0,
+                    "%-19s%s".formatted("original_input", StepText.formatValue(request.path("original_input"))));
+        }
         out.println();
         String lastPath = null;
         for (JsonNode step : request.path("steps")) {
@@ -166,12 +173,19 @@ public final class FindCommand {
                 out, 0, step ? StepText.describeRequest(record) : "the repair of epoch " + record.path("epoch"));
         printOps(out, 1, record);
         record.path("changes").forEach(change -> TerminalText.printLine(out, 1, StepText.describeChange(change)));
+        record.path("added_calls")
+                .forEach(call -> TerminalText.printLine(
+                        out,
+                        1,
+                        "written by " + StepText.getText(call, "handler") + " in request "
+                                + StepText.getText(call, "request_id")));
         printOmittedCount(out, 1, record);
     }
 
     private static void printOmittedCount(PrintWriter out, int depth, JsonNode record) {
         long count = record.path("omitted_ops").asLong(0)
-                + record.path("omitted_changes").asLong(0);
+                + record.path("omitted_changes").asLong(0)
+                + record.path("omitted_added_calls").asLong(0);
         if (count > 0) {
             TerminalText.printLine(out, depth, "(" + count + " more, which the server does not show)");
         }

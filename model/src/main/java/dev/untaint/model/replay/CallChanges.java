@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedWriteCount the number of those writes
  * @param newChild present for the root of a child request without an original
  * @param move present for the root of a moved request
+ * @param lastSend for the root of a child request that is no longer sent: the binding that an earlier repair gave it
  * @param unreproduced present for the root of a request that has stopped because no code reproduces one of its calls
  */
 public record CallChanges(
@@ -35,13 +36,14 @@ public record CallChanges(
         int pinnedWriteCount,
         @Nullable NewChild newChild,
         @Nullable Move move,
-        @Nullable HandlerVersion unreproduced) {
+        @Nullable HandlerVersion unreproduced,
+        @Nullable ChildBinding lastSend) {
     public static final CallChanges NONE = createBase(null);
 
     /** Returns the part of a revision's changes that later repairs need. */
     public static CallChanges createBase(@Nullable NewChild newChild) {
         return new CallChanges(
-                null, false, null, false, null, null, null, List.of(), List.of(), 0, newChild, null, null);
+                null, false, null, false, null, null, null, List.of(), List.of(), 0, newChild, null, null, null);
     }
 
     /**

@@ -41,6 +41,11 @@ public record CallRevision(
         return changes.newChild() != null;
     }
 
+    /** Returns the last send that a repair has given the root of a child request, even if this one takes it away. */
+    public @Nullable ChildBinding findSend() {
+        return binding != null && binding.input() != null ? binding : changes.lastSend();
+    }
+
     /** Returns the time of the request's id, or for the root of a new child, when it is or was due. */
     public long getTimeMillis() {
         CallChanges.NewChild child = changes.newChild();

@@ -29,6 +29,7 @@ public final class OutgoingCalls {
     /** The calls of one step. */
     private final class Join {
         final Call caller;
+        final List<CallTarget> targets;
         final CallOutput[] outputs;
         final long pausedMillisBefore;
         /** The callees that expect a {@link CallMessage.CallerConfirm}, or null if there are none. */
@@ -43,11 +44,12 @@ public final class OutgoingCalls {
         /** Why a resumable callee has ended without all its steps. */
         @Nullable String stopReason;
 
-        Join(Call caller, int callCount) {
+        Join(Call caller, List<CallTarget> targets) {
             this.caller = caller;
-            outputs = new CallOutput[callCount];
+            this.targets = targets;
+            outputs = new CallOutput[targets.size()];
             pausedMillisBefore = caller.pausedMillis;
-            pendingCount = callCount;
+            pendingCount = targets.size();
         }
 
         CallMessage.Invoke createInvoke(long callId, CallTarget target, String path, int callBudget) {
@@ -109,9 +111,7 @@ public final class OutgoingCalls {
                 parts.runner.abort(join.caller, Outcome.UNAVAILABLE, reason);
             } else {
                 join.caller.outputSourceCount -= command && !mayHaveOutputs() ? 1 : 0;
-                if (mayHaveStarted()) {
-                    recordLostReply(join.caller, target);
-                }
+
                 complete(join, index, CallOutput.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
             }
         }
@@ -151,7 +151,7 @@ public final class OutgoingCalls {
         void onTimeout(String reason) {
             if (target.queryHandler()) {
                 Objects.requireNonNull(caller.attempt).hasUnrecordedOutage = true;
-                recordLostReply(caller, target);
+
                 complete(join, index, CallOutput.createFailure(Outcome.UNAVAILABLE, reason));
             } else {
                 parts.runner.abort(caller, Outcome.UNAVAILABLE, reason);
@@ -197,7 +197,7 @@ public final class OutgoingCalls {
 
     void dispatch(Call caller, List<CallTarget> targets) {
         parts.callerChecks.addCaller(caller);
-        Join join = new Join(caller, targets.size());
+        Join join = new Join(caller, targets);
         join.callerConfirmed = parts.confirmations.isConfirmed(caller);
         session.stream.requestDurable(caller.readPosition);
         caller.callCount += targets.size();
@@ -334,7 +334,10 @@ public final class OutgoingCalls {
         }
     }
 
-    /** The record is durable before any write that depends on the failure. */
+    /**
+     * The record is durable before any write that depends on the failure. A call that has not started counts too, since
+     * a forged value may have caused the outage through another call.
+     */
     private void recordLostReply(Call caller, CallTarget target) {
         if (context.options.trackingEnabled() && !caller.query && !caller.hasEnded()) {
             caller.readPosition = session.stream.append(new StreamRecord.ReplyLost(
@@ -343,7 +346,10 @@ public final class OutgoingCalls {
     }
 
     private void complete(Join join, int index, CallOutput output) {
-        join.caller.mayHaveOrphans |= output.outcome().isInterruption();
+        if (output.outcome().isInterruption()) {
+            join.caller.mayHaveOrphans = true;
+            recordLostReply(join.caller, join.targets.get(index));
+        }
         join.outputBytes += output.body().length;
         if (join.outputBytes <= MAX_JOIN_BYTES) {
             join.outputs[index] = join.outputBytes > UNRESERVED_JOIN_BYTES ? reserveReply(join.caller, output) : output;

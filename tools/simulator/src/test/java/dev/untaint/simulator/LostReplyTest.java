@@ -15,6 +15,7 @@ import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.lost.LostReplyList;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.invariant.SimulatedReports;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -91,6 +92,40 @@ class LostReplyTest {
         assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
     }
 
+    @Test
+    void listsACallerWhoseCallWasNeverSent() throws Exception {
+        scenario.runCommand(FORGER, B, set(13));
+        scenario.getShard(B).getProcess().crash();
+        for (String principal : List.of("first", "second", "third")) {
+            scenario.waitForOutcome(startCaller(principal, Program.createQuery(B, GET)));
+        }
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+
+        assertThat(repairAndListLostReplies()).map(Row::principal).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void resubmitListsTheCallerThatItRestores() throws Exception {
+        scenario.runCommand(FORGER, B, set(13));
+        scenario.runCommand(FORGER, A, new Instruction.Put("rate", new Value.Int(99)));
+        scenario.runCommand(USER, A, new Instruction.Get("rate"), new Instruction.Put("open", new Value.Int(1)));
+        scenario.getShard(B).getProcess().crash();
+        scenario.waitForOutcome(scenario.startCommand(
+                USER,
+                A,
+                new Instruction.Get("open"),
+                new Instruction.Call(List.of(Program.createQuery(B, GET)), true),
+                set(1)));
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+        long removalId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        assertThat(listLostReplies(1)).isEmpty();
+
+        scenario.runRepair(RepairKind.RESUBMIT, removalId);
+
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+        assertThat(listLostReplies(2)).containsExactly(new Row(USER, B, true));
+    }
+
     private ClientRequest startCaller(String principal, Program callee) {
         return scenario.startCommand(principal, A, new Instruction.Call(List.of(callee), true), set(1));
     }
@@ -109,12 +144,16 @@ class LostReplyTest {
     private List<Row> repairAndListLostReplies() throws Exception {
         scenario.startRepair();
         scenario.waitForDone();
+        return listLostReplies(1);
+    }
+
+    private List<Row> listLostReplies(int epoch) throws Exception {
         var reports = new SimulatedReports(scenario.getCluster().getDurableState());
         List<Row> replies = new ArrayList<>();
         LostReplyList.forEachLine(
                 LostReplyList.combineParts(
-                        reports.readPart(ReportPart.LOST_REPLIES, 1, false),
-                        reports.readPart(ReportPart.CORRUPTED_KEYS, 1, false)),
+                        reports.readPart(ReportPart.LOST_REPLIES, epoch, false),
+                        reports.readPart(ReportPart.CORRUPTED_KEYS, epoch, false)),
                 SimulatedReports.createMemory(),
                 (line, isKeyCorrected) -> {
                     StreamRecord.ReplyLost lost = ((ReportRow.LostReply) reports.decodeRow(line)).lost();

@@ -89,7 +89,8 @@ final class CallRevisions {
                 keptWriteCounts.values().stream().mapToInt(Integer::intValue).sum(),
                 newChild,
                 isRoot && !isRemoved && data.active ? MovedRequests.findMove(data) : null,
-                isRoot ? scope.requests.findUnreproduced(id) : null);
+                isRoot ? scope.requests.findUnreproduced(id) : null,
+                findLastSend(data));
         CallRevision.Kind kind = isRemoved
                 ? CallRevision.Kind.REMOVED
                 : data.chosen == null ? CallRevision.Kind.ORIGINAL : CallRevision.Kind.RERUN;
@@ -104,6 +105,12 @@ final class CallRevisions {
                 findBinding(data),
                 data.original.records.isEmpty() ? data.origin.keyedRun() : null,
                 changes);
+    }
+
+    private static @Nullable ChildBinding findLastSend(CallData data) {
+        ChildBinding present = data.isChildRoot() ? data.findChildBinding() : null;
+        ChildBinding base = data.revision == null ? null : data.revision.binding();
+        return present != null && present.input() == null && base != null && base.input() != null ? base : null;
     }
 
     private boolean hasChanges(CallData data) {

@@ -17,9 +17,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,36 +73,36 @@ public final class NewChildIndex {
     /** Reads the history before the end offset. Returns the released children. */
     public List<RequestInfo> load(RecordReader records) {
         List<RequestInfo> releasedChildren = new ArrayList<>();
-        entries.putAll(readEntries(
-                records.reader,
-                context.topology,
-                context.job.trace().earlierClosures(),
-                context.endOffset,
-                added -> releasedChildren.add(addRelease(added))));
+        readEntries(
+                        records.reader,
+                        context.topology,
+                        context.job.trace().earlierClosures(),
+                        context.endOffset,
+                        added -> releasedChildren.add(addRelease(added)))
+                .values()
+                .forEach(entries::putAll);
         for (Entry entry : entries.values()) {
             inputBytes += entry.input == null ? 0 : entry.input.length;
         }
         return releasedChildren;
     }
 
-    /** Returns the new children of {@code closures} by id, and passes their releases to {@code onRelease}. */
-    public static Map<Long, Entry> readEntries(
+    /** Returns the new children of {@code closures} by epoch and id, and passes their releases to {@code onRelease}. */
+    public static SortedMap<Integer, Map<Long, Entry>> readEntries(
             HistoryReader reader,
             Topology topology,
             List<Closure> closures,
             long endOffset,
             Consumer<StreamRecord.SendAdded> onRelease) {
-        Map<Integer, Map<Long, Entry>> entriesByEpoch = new TreeMap<>();
+        SortedMap<Integer, Map<Long, Entry>> entriesByEpoch = new TreeMap<>();
         RevisionLog.visitNewChildren(reader, closures, endOffset, record -> {
             if (record instanceof StreamRecord.SendAdded added) {
                 onRelease.accept(added);
             } else if (record instanceof StreamRecord.Revised revised) {
-                addRevision(topology, revised, entriesByEpoch.computeIfAbsent(revised.epoch(), _ -> new HashMap<>()));
+                addRevision(topology, revised, entriesByEpoch.computeIfAbsent(revised.epoch(), _ -> new TreeMap<>()));
             }
         });
-        Map<Long, Entry> latest = new TreeMap<>();
-        entriesByEpoch.values().forEach(latest::putAll);
-        return latest;
+        return entriesByEpoch;
     }
 
     private static void addRevision(Topology topology, StreamRecord.Revised revised, Map<Long, Entry> added) {

@@ -147,8 +147,8 @@ public final class RevisionQueue {
         Arrays.setAll(
                 deliveryIds, index -> changes.deliveries().get(index).send().childId());
         Arrays.sort(deliveryIds);
-        boolean isRerunRoot =
-                revision.path().isEmpty() && revision.kind() != CallRevision.Kind.REMOVED && !revision.isNewChildRoot();
+        boolean addsChild = changes.newChild() != null && changes.newChild().added();
+        boolean isRerunRoot = revision.path().isEmpty() && revision.kind() != CallRevision.Kind.REMOVED && !addsChild;
         boolean hasChangedResponse = isRerunRoot
                 && changes.outputBefore() != null
                 && changes.outputAfter() != null
@@ -164,7 +164,7 @@ public final class RevisionQueue {
                         : Math.max(emits.originals().size(), emits.emits().size()),
                 isMarked(changes.removal()) ? changes.pinnedWriteCount() : 0,
                 changes.newChild() != null,
-                changes.newChild() != null && changes.newChild().added(),
+                addsChild,
                 listFindings(data, changes));
     }
 

@@ -2,6 +2,7 @@ package dev.untaint.analysis.report.block;
 
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
@@ -81,10 +82,16 @@ public sealed interface ReportRow {
 
     record Moved(FoundRequest request, CallChanges.Move move) implements ReportRow {}
 
-    /** {@code request} has the child's input. */
-    record NewChild(FoundRequest request, CallChanges.NewChild child) implements ReportRow {
+    /** {@code request} has the child's input. {@code output} is null if it is held. */
+    record NewChild(
+            FoundRequest request,
+            CallChanges.NewChild child,
+            @Nullable RecordedOutput output) implements ReportRow {
         public String formatStatus() {
-            return child.held() ? "held" : "ran";
+            if (child.held()) {
+                return "held";
+            }
+            return output == null || output.outcome() == Outcome.OK ? "ran" : "failed";
         }
     }
 

@@ -97,10 +97,10 @@ public final class HonestScan {
         CallChanges.NewChild child = changes.newChild();
         if (child != null && child.added()) {
             if (kinds.contains(Kind.NEW_CHILD)) {
-                var row = new ReportRow.NewChild(request, child);
+                var row = new ReportRow.NewChild(request, child, changes.outputAfter());
                 writer.addRow(Category.of(Kind.NEW_CHILD, service, call.handler(), row.formatStatus()), row);
             }
-        } else if (child == null && removal == null && call.kind() != CallRevision.Kind.REMOVED) {
+        } else if (removal == null && call.kind() != CallRevision.Kind.REMOVED) {
             addKept(writer, service, call, request);
         } else if (kinds.contains(Kind.STOPPED)
                 && removal != null

@@ -43,6 +43,8 @@ public final class LostReplyList {
     public static void forEachLine(ReportBlock.Source blocks, ReportMemory memory, Sink sink) throws Exception {
         List<RowBlock> replyBlocks = new ArrayList<>();
         Set<String> corruptedServices = new HashSet<>();
+        // Also those with a key that an earlier repair has corrected.
+        Set<String> servicesOfRestored = new HashSet<>();
         long[] byteCount = {0};
         try (BudgetedIdSet targetKeys = new BudgetedIdSet(memory);
                 BudgetedIdSet corruptedTargetKeys = new BudgetedIdSet(memory);
@@ -54,13 +56,18 @@ public final class LostReplyList {
                     replyBlocks.add(block);
                     Arrays.stream(block.requestIds()).forEach(targetKeys::add);
                 } else {
-                    corruptedServices.add(block.getLabel(0));
+                    servicesOfRestored.add(block.getLabel(0));
+                    if (!Boolean.parseBoolean(block.getLabel(1))) {
+                        corruptedServices.add(block.getLabel(0));
+                    }
                     Arrays.stream(block.requestIds())
                             .filter(targetKeys::contains)
                             .forEach(corruptedTargetKeys::add);
                 }
             });
-            replyBlocks.removeIf(block -> !corruptedServices.contains(block.getLabel(0)));
+            replyBlocks.removeIf(
+                    block -> !(Boolean.parseBoolean(block.getLabel(1)) ? servicesOfRestored : corruptedServices)
+                            .contains(block.getLabel(0)));
             for (boolean isKeyCorrected : List.of(true, false)) {
                 for (RowBlock block : replyBlocks) {
                     block.forEachLine(

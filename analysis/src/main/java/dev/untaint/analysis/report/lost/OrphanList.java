@@ -15,7 +15,6 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
-import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.EngineRun;
 import dev.untaint.model.selector.FoundRequest;
 import java.util.Arrays;
@@ -29,7 +28,7 @@ public final class OrphanList {
     private OrphanList() {}
 
     /** Writes one group's part: the surviving children that have started there, and the ids that its records send. */
-    public static void writePart(GroupClosure source, Closure removed, PartOutput output) {
+    public static void writePart(GroupClosure source, PartOutput output) {
         History history = source.history();
         long fromMillis = findStartMillis(source);
         RowBlockWriter writer = output.createWriter();
@@ -46,13 +45,13 @@ public final class OrphanList {
                 RequestInfo request = step.request();
                 if (step.childDueMillis() != 0
                         && Ids.getTimeMillis(request.id()) >= fromMillis
-                        && LostReplyScan.survives(source, removed, request.id())) {
+                        && !source.isRemoved(request.id())) {
                     writer.addRequest(
                             Category.of(Kind.STARTED_CHILD),
                             request.id(),
                             new ReportRow.Orphan(
                                     FoundRequest.ofStep(source.topology().getShard(stored.shardId()), step),
-                                    !LostReplyScan.survives(source, removed, request.parentId())));
+                                    source.isRemoved(request.parentId())));
                 }
             }
             return true;

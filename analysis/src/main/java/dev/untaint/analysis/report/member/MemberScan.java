@@ -19,6 +19,9 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.selector.FoundRequest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,12 +32,16 @@ import java.util.stream.IntStream;
  * even without its root call.
  */
 public final class MemberScan {
+    private static final int BYTES_PER_ID = 32;
+
     private final int group;
     private final ClosureScan scan;
     private final boolean undoneOnly;
     private final PartOutput output;
     private final Activity activity = new Activity();
     private final BitSet localShardIds = new BitSet();
+    /** The members that a revision describes, instead of their first record. */
+    private final LongSet revisedIds = LongSets.synchronize(new LongOpenHashSet());
 
     /** With {@code undoneOnly}, it lists the members that are not marked, with their inputs, and counts no writes. */
     public MemberScan(int group, ClosureScan scan, boolean undoneOnly, PartOutput output) {
@@ -48,31 +55,34 @@ public final class MemberScan {
     }
 
     public void run() {
+        if (undoneOnly
+                || scan.closure().batches().stream()
+                        .anyMatch(batch -> batch.size() > 0 && Ids.isDerived(batch.getId(batch.size() - 1)))) {
+            RevisionScan.visitKeys(scan, keys -> {
+                RowBlockWriter writer = output.createWriter();
+                keys.forEach(key -> listRevisedMembers(key, writer));
+                writer.flush();
+            });
+            scan.memory().createAllocation().growTo((long) revisedIds.size() * BYTES_PER_ID);
+        }
         scan.tasks().forEachMemberBatch(scan.closure(), members -> {
             listMembers(members);
             if (!undoneOnly) {
                 countWrites(members);
             }
         });
-        if (scan.closure().batches().stream()
-                .anyMatch(batch -> batch.size() > 0 && Ids.isDerived(batch.getId(batch.size() - 1)))) {
-            RevisionScan.visitKeys(scan, keys -> {
-                RowBlockWriter writer = output.createWriter();
-                keys.forEach(key -> listDerivedMembers(key, writer));
-                writer.flush();
-            });
-        }
         output.addBlock(new ReportBlock.WriteCounts(List.copyOf(activity.getCells())));
     }
 
-    /** A child request that only a replay has sent has a revision, but no step. */
-    private void listDerivedMembers(RevisedKey key, RowBlockWriter writer) {
+    /** Only a revision has a child request that a replay has added, or the input that a replay has corrected. */
+    private void listRevisedMembers(RevisedKey key, RowBlockWriter writer) {
         key.forEachCall(call -> {
             long id = call.request().id();
-            long cause =
-                    call.path().isEmpty() && Ids.isDerived(id) ? scan.closure().findCause(id) : Closure.NO_CAUSE;
+            boolean isRevised = call.path().isEmpty() && (Ids.isDerived(id) || (undoneOnly && call.findSend() != null));
+            long cause = isRevised ? scan.closure().findCause(id) : Closure.NO_CAUSE;
             if (cause != Closure.NO_CAUSE && !(undoneOnly && cause == MemberBatch.MARKED)) {
                 writer.addMember(new ReportRow.Member(id, cause, key.describeRequest(call), undoneOnly));
+                revisedIds.add(id);
             }
         });
     }
@@ -82,7 +92,8 @@ public final class MemberScan {
         long[] causes = members.causes();
         BitSet unlisted = new BitSet();
         IntStream.range(0, ids.length)
-                .filter(index -> !undoneOnly || causes[index] != MemberBatch.MARKED)
+                .filter(index ->
+                        !undoneOnly || (causes[index] != MemberBatch.MARKED && !revisedIds.contains(ids[index])))
                 .forEach(unlisted::set);
         RowBlockWriter writer = output.createWriter();
         HistoryReader log = scan.history().createReader();

@@ -6,6 +6,7 @@ import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.replay.CallRevision;
+import dev.untaint.model.replay.ChildBinding;
 import dev.untaint.model.replay.FieldRevision;
 import dev.untaint.model.replay.KeyRevision;
 import dev.untaint.model.replay.StepOrder;
@@ -56,9 +57,10 @@ public final class RevisedKey {
 
     /** Describes the request of a root call on this key. The input is that of a changed send, or else empty. */
     public FoundRequest describeRequest(CallRevision root) {
-        byte[] input = root.binding() == null ? null : root.binding().input();
+        ChildBinding send = root.findSend();
+        byte[] input = send == null ? null : send.input();
         return new FoundRequest(
-                root.request(),
+                send == null ? root.request() : send.toSelectable(root.request()),
                 new FoundRequest.RootCall(shard.service(), key, root.handler(), input == null ? new byte[0] : input));
     }
 

@@ -96,13 +96,14 @@ public record GroupClosure(
 
     /** Returns the cause of a member, or -1 if {@code requestId} is not one. */
     public long findCause(long requestId) {
-        for (MemberBatch batch : closure.batches()) {
-            int index = batch.indexOf(requestId);
-            if (index >= 0) {
-                return batch.causes()[index];
-            }
-        }
-        return -1;
+        return closure.findCause(requestId);
+    }
+
+    /** Returns whether the request is removed once this repair has committed. */
+    public boolean isRemoved(long requestId) {
+        return Closure.findRemoval(
+                        findCause(requestId) == Closure.NO_CAUSE ? earlierClosures : List.of(closure), requestId)
+                != null;
     }
 
     /** Visits the effects that members have repeated, or put on a worklist. Those are in no step's ops. */

@@ -138,7 +138,7 @@ export function renderNewChildrenTab(context) {
   ];
   const list = createReportList(
     context,
-    [...REQUEST_FILTERS, createChoiceFilter("status", "Status", ["ran", "held"])],
+    [...REQUEST_FILTERS, createChoiceFilter("status", "Status", ["ran", "failed", "held"])],
     {
       path: `${context.path}/new-children`,
       columns,

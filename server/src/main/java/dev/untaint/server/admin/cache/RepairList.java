@@ -32,7 +32,7 @@ public enum RepairList {
             "service handler principal"),
     NEW_CHILDREN(
             "new-children",
-            String.join(" ", RequestRows.COLUMNS) + " status due_at input",
+            String.join(" ", RequestRows.COLUMNS) + " status due_at input outcome_after output_after",
             "service handler principal status"),
     LOST_REPLIES("lost-replies", "request_id principal time service key handler key_corrected", "service principal"),
     ORPHANS(

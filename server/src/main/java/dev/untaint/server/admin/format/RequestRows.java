@@ -38,6 +38,9 @@ public final class RequestRows {
                 .put("parent_request_id", Json.formatRequestId(request.parentId()))
                 .put("principal", request.principal())
                 .put("trace_id", Json.formatTraceId(request.traceId()));
+        if (request.hasTime()) {
+            row.put("time", Json.formatTime(request.getTimeMillis()));
+        }
         FoundRequest.RootCall call = found.rootCall();
         if (call == null) {
             return row;

@@ -135,7 +135,7 @@ public final class RowJson {
                         .put("key_before", move.lostKey())
                         .put("key_after", move.gainedKey());
             case ReportRow.NewChild added ->
-                RequestRows.createRow(added.request(), true)
+                addOutput(RequestRows.createRow(added.request(), true), "after", added.output())
                         .put("status", added.formatStatus())
                         .put("due_at", Json.formatTime(added.child().dueMillis()));
             case ReportRow.PinnedWrite pinned ->

@@ -109,7 +109,9 @@ public final class ReportEndpoints {
         Parameters.checkChoice(context, "reason", Json.formatConstants(Stream.of(StopReason.values())));
         Parameters.checkChoice(context, "marked", List.of("true", "false"));
         Parameters.checkChoice(
-                context, "status", list == RepairList.NEW_CHILDREN ? List.of("ran", "held") : EFFECT_STATUSES);
+                context,
+                "status",
+                list == RepairList.NEW_CHILDREN ? List.of("ran", "failed", "held") : EFFECT_STATUSES);
         if ((Routing.isGroupCall(context) || context.queryParam("compression") != null)
                 && (Lists.isPaged(context) || needsRows(context, list))) {
             throw ApiException.createInvalid("group and compression apply only to JSON Lines without filters");

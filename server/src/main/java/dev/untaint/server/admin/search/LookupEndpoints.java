@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.search;
 
 import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.analysis.selection.AddedChild;
 import dev.untaint.analysis.selection.GroupHistory;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.Ids;
@@ -19,6 +20,7 @@ import io.javalin.http.Context;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import tools.jackson.databind.node.ObjectNode;
@@ -93,6 +95,7 @@ public final class LookupEndpoints {
         long[] requestIds = Objects.requireNonNullElse(readSelector(context).requestIds(), new long[0]);
         GroupHistory history = services.openHistory();
         return json -> {
+            Map<Long, AddedChild> children = history.readStartedChildren();
             for (long requestId : requestIds) {
                 StepPage page = new StepPage(services.getTopology(), MAX_REQUEST_STEPS);
                 history.visitRequest(requestId, (stored, _, step) -> {
@@ -100,6 +103,10 @@ public final class LookupEndpoints {
                         page.offer(stored);
                     }
                 });
+                AddedChild child = children.get(requestId);
+                if (child != null) {
+                    page.addChild(child);
+                }
                 try (ReportMemory memory = services.createReportMemory()) {
                     page.addReplays(history, memory);
                 }

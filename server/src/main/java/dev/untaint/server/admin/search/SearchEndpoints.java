@@ -145,11 +145,9 @@ public final class SearchEndpoints {
         return RequestRows.addUndoingRepair(row, history.findUndoingRepairId(Json.getRequestId(row, "request_id")));
     }
 
-    /** Selectors and containments compare {@code request_time}, and not the later time of a step. */
     private static void addKeyHistoryDetails(GroupHistory history, ObjectNode row) {
         if (row.has("request_id")) {
-            long requestMillis = Ids.getTimeMillis(Json.getRequestId(row, "request_id"));
-            addUndoingRepair(history, row).put("request_time", Json.formatTime(requestMillis));
+            addUndoingRepair(history, row).remove(StepPage.SENT_INPUT_MEMBER);
             return;
         }
         Optional<Closure> closure = history.findClosure(row.path("epoch").asInt());
@@ -267,6 +265,12 @@ public final class SearchEndpoints {
                 .sorted(CALL_ORDER)
                 .limit(LookupEndpoints.MAX_REQUEST_STEPS)
                 .toList();
+        for (ObjectNode row : rows) {
+            JsonNode input = row.remove(StepPage.SENT_INPUT_MEMBER);
+            if (input != null && !input.equals(request.get("input"))) {
+                request.set("original_input", request.replace("input", input));
+            }
+        }
         request.put(
                 "outcome",
                 rows.stream()

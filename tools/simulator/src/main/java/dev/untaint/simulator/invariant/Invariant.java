@@ -12,6 +12,7 @@ public interface Invariant {
             new ResumptionInvariant(),
             new ProcessFaultInvariant(),
             new IdempotencyInvariant(),
+            new NewChildInvariant(),
             new ExactnessInvariant(),
             new ExactlyOnceInvariant(),
             new AtomicVisibilityInvariant(),

@@ -11,6 +11,7 @@ import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.Finding;
+import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.ReplayCounts;
 import dev.untaint.simulator.RandomRun;
@@ -97,6 +98,9 @@ class ReplayReportsTest {
         List<ReportRow> replayed = listRows(reports, ReportPart.REPLAYED, commit.epoch(), true);
 
         assertThat(members).hasSize((int) commit.counts().taintedRequests());
+        assertThat(members)
+                .filteredOn(member -> member.cause() == MemberBatch.MARKED)
+                .allMatch(member -> member.origin() != null, "is described");
         assertThat(listRows(reports, ReportPart.MEMBER_IDS, commit.epoch(), true))
                 .map(row -> ((ReportRow.MemberId) row).requestId())
                 .containsExactlyInAnyOrderElementsOf(

@@ -54,7 +54,12 @@ public final class SimulatedReports implements RequestSource, ShardAccess, Shard
     }
 
     GroupHistory openHistory(int group) {
-        return new GroupHistory(state.getHistory(group), state.getTopology());
+        return openHistory(group, false);
+    }
+
+    private GroupHistory openHistory(int group, boolean knowsRepairs) {
+        return new GroupHistory(
+                state.getHistory(group), state.getTopology(), knowsRepairs ? state.getClosures(group) : List.of(), 0);
     }
 
     /** Without {@code committed}, it is the part of the plan as it was right before the commit of {@code epoch}. */
@@ -88,8 +93,11 @@ public final class SimulatedReports implements RequestSource, ShardAccess, Shard
 
     MemberList createMemberList(List<ReportRow.Member> members) {
         return new MemberList(
-                (ids, sink) -> forEachMatch(
-                        new Selector(null, 0, Long.MAX_VALUE, ids, null), (found, _) -> sink.accept(found)),
+                (ids, sink) -> IntStream.range(0, state.getTopology().getGroupCount())
+                        .forEach(group -> openHistory(group, true)
+                                .forEachMatch(
+                                        new Selector(null, 0, Long.MAX_VALUE, ids, null),
+                                        (found, _) -> sink.accept(found))),
                 this::encodeRow,
                 false,
                 createMemory(),
