@@ -8,6 +8,6 @@
 The first fix held only the resumed group's effects. A second model-written test then paid the forged amount through a call to another group, and after a move of the stream.
  A `reapply` can be refused for good, so `release-effects` also ends the hold.
 
-**Test.** `LostReplayTest.effectsWaitForTheReapplicationOrARelease`.
+**Test.** `LostReplayTest.effectsWaitForTheReapplicationOrARelease` and `groupResumesOnlyOnceEveryShardHoldsItsEffects`.
 
 **Cost.** All effects wait for the `reapply`, which may wait for a confirmation. Another group that is down delays the resumption.

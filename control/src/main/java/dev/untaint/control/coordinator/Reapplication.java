@@ -29,12 +29,16 @@ final class Reapplication {
         nextAttemptMillis = term.node.getMonotonicMillis() + RETRY_MILLIS;
         String idempotencyKey = "untaint:reapply:" + lostEpochs.getLast() + ":" + term.groups.getLossMillis();
         Repair target = null;
+        long retainedFromMillis = term.getClusterMillis() - term.node.retentionMillis();
         for (Repair repair : state.getRepairs()) {
             Repair.Committed commit = repair.findCommit();
             if (repair.idempotencyKey().equals(idempotencyKey)) {
                 return null;
-            } else if (commit != null && commit.epoch() == lostEpochs.getLast()) {
-                target = repair;
+            } else if (commit != null && lostEpochs.contains(commit.epoch())) {
+                target = commit.epoch() == lostEpochs.getLast() ? repair : target;
+                // It needs the history that the lost repair has needed, which may have passed the retention since.
+                retainedFromMillis =
+                        Math.min(retainedFromMillis, repair.getRetainedFromMillis(term.node.retentionMillis()));
             }
         }
         return target == null
@@ -46,7 +50,7 @@ final class Reapplication {
                         idempotencyKey,
                         0,
                         term.getClusterMillis(),
-                        term.node.retentionMillis(),
+                        term.getClusterMillis() - retainedFromMillis,
                         0,
                         RepairKind.REAPPLY,
                         target.id(),

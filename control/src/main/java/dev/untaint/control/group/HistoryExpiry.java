@@ -99,6 +99,7 @@ final class HistoryExpiry {
         GroupState state = term.state;
         return state.getLayout().isPinningHistory()
                 || state.getLineage().isResuming()
+                || state.getPolicy().awaitsReapplication()
                 || state.getPrepared() != null
                 || state.findUnfinished() != null;
     }

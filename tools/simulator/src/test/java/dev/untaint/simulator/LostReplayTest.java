@@ -179,6 +179,44 @@ class LostReplayTest {
                         isReleased ? List.of("forged", "remote", "honest") : List.of("honest"));
     }
 
+    @Test
+    void groupResumesOnlyOnceEveryShardHoldsItsEffects() {
+        var scenario = new Scenario();
+        scenario.runCommand(FORGER, B, set(1));
+        scenario.runCommand(USER, B, GET, ADD_REGISTER);
+        Instruction payment = call(Program.createCommand(A, new Instruction.Emit(EffectType.PAYOUT, 0, "remote")));
+        scenario.runCommand(USER, B, new Instruction.Send(Program.createCommand(B, payment), 10_000));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        backup.restore();
+        scenario.runFor(20_000);
+        Scenario.Hold directives = scenario.holdMessages(
+                envelope -> envelope.receiver() == scenario.getShard(A).getNodeId()
+                        && envelope.message() instanceof StreamMessage.ShardDirective);
+
+        backup.acceptLoss();
+        scenario.runFor(10_000);
+
+        assertThat(scenario.listDeliveredPayloads()).isEmpty();
+        directives.discard();
+        scenario.runFor(30_000);
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("remote");
+    }
+
+    @Test
+    void reapplicationReachesAnAttackThatHasPassedTheRetention() {
+        var scenario = new Scenario(40_000);
+        scenario.runCommand(FORGER, B, add(100));
+        scenario.runCommand(USER, B, GET, ADD_REGISTER, add(1));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runFor(25_000);
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
+    }
+
     /** The lost replay has held that work, and an operator may have released it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
