@@ -7,7 +7,7 @@
 **Cause.** The pairing loaded all items, stored pairings and decisions of a key at once. Each page of a release read all its pairings too.
 The test of the fix showed a second cause: the feed neither counted nor spilled the items that need a pairing. `StagedEmits` had the code for it, but nothing called that.
 
-**Fix.** Those items now move to the disk with the rest of the feed. The pairing's lists, sets and indexes live in a `Scratch`: up to 32 MiB of heap, and then a memory-mapped file beside the store. The matcher compares digests. Decisions are queued by the page, and bounded in bytes.
+**Fix.** Those items now move to the disk with the rest of the feed. The pairing's lists, sets and indexes live in a `Scratch`: up to 32 MiB of heap, and then a memory-mapped file beside the store. The matcher compares digests. Decisions are queued by the page. They and the due reconcilers are bounded in bytes.
 
 | option | verdict |
 |---|---|
@@ -18,6 +18,6 @@ The test of the fix showed a second cause: the feed neither counted nor spilled 
 
 **Cost.** A SHA-256 per effect, emit and stage. A large key needs temporary disk space of about five times its payloads. While it is planned, the repair can show `blocked` on its shard.
 
-**Left.** `HeldEmits` and `FeedFindings` [still keep](../effect-pairing.md#what-is-left) about 100 bytes per emit or key of a type with a compensator. The due reconcilers are bounded by count, at 1,024, and not by bytes.
+**Left.** `HeldEmits` and `FeedFindings` [still keep](../effect-pairing.md#what-is-left) about 100 bytes per emit or key of a type with a compensator.
 
 **Tests.** `LargeFeedTest.effectsOfOneKeyLargerThanTheHeapArePairedFromDisk` and `EffectMatcherTest`. Two thirds of the simulator's random runs give the pairing no heap, so that it encodes everything.

@@ -169,17 +169,20 @@ final class EffectPairer {
             queuedBytes -= provisionalDecisions.getFirst().estimateBytes();
             resolveStatus(provisionalDecisions.removeFirst().pairing());
         }
-        while (!decisions.isEmpty()
-                && repair.host.getDueReconciliationCount()
-                        < (awaitedKeys.contains(decisions.getFirst().pairing().key())
-                                ? MAX_URGENT_RECONCILIATIONS
-                                : MAX_DUE_RECONCILIATIONS)
-                && pacer.hasCapacity()) {
+        while (!decisions.isEmpty() && hasReconcilerCapacity(decisions.getFirst()) && pacer.hasCapacity()) {
             if (!recordDecisions()) {
                 break;
             }
         }
         planPage();
+    }
+
+    /** A due reconciler keeps its payloads on the heap, so the larger they are, the fewer may be due. */
+    private boolean hasReconcilerCapacity(PairingDecision next) {
+        int maxCount =
+                awaitedKeys.contains(next.pairing().key()) ? MAX_URGENT_RECONCILIATIONS : MAX_DUE_RECONCILIATIONS;
+        long byteLimitCount = next.pairing().isReconciliationDue() ? MAX_QUEUED_BYTES / next.estimateBytes() : maxCount;
+        return repair.host.getDueReconciliationCount() < Math.clamp(byteLimitCount, 1, maxCount);
     }
 
     private PendingKey activateKey(TakenKey taken) {

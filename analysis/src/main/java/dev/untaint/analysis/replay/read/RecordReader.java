@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads whole records, by offset, by request and by order. One thread uses it at a time. */
 public final class RecordReader {
-    /** A fold reads a record once for each of its fields, so the last large ones are kept, up to this size. */
+    /** A fold reads a record once for each of its fields, so it keeps this much even if memory is scarce. */
     private static final long MAX_LARGE_BYTES = 8 << 20;
 
     private static final int MIN_LARGE_COUNT = 2;
@@ -26,7 +26,10 @@ public final class RecordReader {
     public final HistoryReader reader;
 
     private final ReplayContext context;
-    private final LinkedHashMap<Long, LoadedRecord> largeRecords = new LinkedHashMap<>();
+
+    /** The least recently used first. */
+    private final LinkedHashMap<Long, LoadedRecord> largeRecords = new LinkedHashMap<>(16, 0.75f, true);
+
     private final LongArrayList offsets = new LongArrayList();
     private final EngineMemory.@Nullable Account account;
     private long maxLargeBytes;
@@ -34,7 +37,7 @@ public final class RecordReader {
     private @Nullable Search lastSearch;
     private Location lastLocation = new Location(-1, 0);
 
-    /** Creates a reader for the engine's thread, which keeps only its last records. */
+    /** Creates a reader for the engine's thread. */
     public RecordReader(ReplayContext context) {
         this(context, null);
     }
@@ -48,6 +51,7 @@ public final class RecordReader {
         reader.useExtentCache(context.extents);
     }
 
+    /** Sets what {@link #trimCache} keeps. */
     public void setCacheBytes(long byteCount) {
         maxLargeBytes = Math.min(MAX_LARGE_BYTES, byteCount);
     }
@@ -93,19 +97,20 @@ public final class RecordReader {
         reader.clearCache();
         largeRecords.put(offset, record);
         largeBytes += record.byteCount;
-        trimLargeRecords(MIN_LARGE_COUNT);
+        long cacheBytes = context.memory.cacheBytes;
+        boolean mayGrow = account != null && !context.memory.isScarce();
+        trimLargeRecords(mayGrow ? 2 * cacheBytes : Math.min(MAX_LARGE_BYTES, cacheBytes), MIN_LARGE_COUNT);
         return record;
     }
 
     /** Frees what a reader may keep only while its partition runs. */
     public void trimCache() {
-        trimLargeRecords(0);
+        trimLargeRecords(maxLargeBytes, 0);
         reserveMemory(0);
     }
 
-    /** Drops the oldest large records that exceed the cache, but keeps {@code minCount}. */
-    private void trimLargeRecords(int minCount) {
-        while (largeBytes > maxLargeBytes && largeRecords.size() > minCount) {
+    private void trimLargeRecords(long maxBytes, int minCount) {
+        while (largeBytes > maxBytes && largeRecords.size() > minCount) {
             largeBytes -= largeRecords.pollFirstEntry().getValue().byteCount;
         }
     }
