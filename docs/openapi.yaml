@@ -1820,7 +1820,7 @@ components:
       required: [effect_id, request_id, service, type, payload, status]
       properties:
         effect_id: {type: [string, 'null'], description: 'Null for a `held` effect of a plan.'}
-        request_id: {type: string}
+        request_id: {type: [string, 'null'], description: 'Null for a consequence that was refused.'}
         service: {type: string}
         key: {type: [string, 'null']}
         type: {type: string}
@@ -1829,7 +1829,9 @@ components:
         new_payload: {description: 'Of a `changed` effect.'}
         outcome: {enum: [unknown, executed, not_executed], description: 'Only if the effect was listed without a recorded success. Only a worklist has the later values.'}
         withheld: {type: boolean, description: 'A member has put this emit on a worklist, so a person may have executed or reversed it.'}
-        reconciliation: {description: '`{"before", "after", "error"}`'}
+        reconciled: {type: boolean, description: 'Only if its type has a reconciler: whether that books, or has booked, the difference.'}
+        error: {type: string, description: 'Of a `reconciliation_failed` row.'}
+        cause_effect_id: {type: string, description: 'Of a `missing_consequence` row.'}
         list_incomplete: {type: boolean}
 
     Violation:

@@ -14,7 +14,7 @@ A forged value went through a topic, and the consumer's credit survived the repa
 
 The rule is that a consequence stays only if its effect is `unchanged`. Shards pair effects after the engine has finished, so the engine cannot ask for that status.
 Pairing by payload also lets a later request's emit justify an earlier consequence, which could be circular. The engine therefore uses the first rule of the pairing alone: the
-same request makes the same emit, no later than it did. The serial oracle checks against the full pairing that this never keeps too much.
+same request makes the same emit, [before the consequence](bugs/consequence-of-unchanged-effect-missing.md). The serial oracle checks against the full pairing that this never keeps too much.
 
 The effect's id cannot name the emit, because the corrected history has no id for an emit that an operator releases. A digest of the content can.
 

@@ -97,6 +97,10 @@ public final class FoldState {
         return cause;
     }
 
+    public boolean isOpaque() {
+        return opaque;
+    }
+
     public boolean isSymbolic() {
         return pending != null;
     }

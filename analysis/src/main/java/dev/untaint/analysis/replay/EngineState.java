@@ -271,8 +271,7 @@ final class EngineState {
                 }
             }
             case EngineMessage.EmitChanged change -> {
-                requests.emits.applyUpdate(change);
-                members.onEmitChange(change.emitId());
+                requests.emits.applyUpdate(change, members::onEmitChange);
                 loader.consequences.addEmitter(change.requestId());
             }
             case EngineMessage.FindCaller search -> loader.addCallerSearch(search);

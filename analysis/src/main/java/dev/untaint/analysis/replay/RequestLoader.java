@@ -22,6 +22,7 @@ import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.replay.Removal;
+import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.topology.ShardInfo;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -67,7 +68,7 @@ final class RequestLoader {
                 context.history,
                 context.topology);
         retention = new RetentionCheck(job);
-        markedSearch = new MarkedSearch(markedContext, retention);
+        markedSearch = new MarkedSearch(markedContext, retention, job.earlierClosures());
         records = new RecordReader(context);
         consequences = new ConsequenceLoader(context);
     }
@@ -181,7 +182,7 @@ final class RequestLoader {
         Partition partition = partitions.getByKey(shard.service(), key);
         boolean isKnown = view.isStep() && requests.isKnown(view.getRequestId());
         Cause cause = view.findCause();
-        if (cause != null && requests.emits.isRevoked(cause)) {
+        if (cause != null && requests.emits.isRevoked(cause, StepOrder.create(view.getEpoch(), view.getTimestamp()))) {
             consequences.addEmitter(cause.requestId());
         }
         if (marks && view.isStep()) {

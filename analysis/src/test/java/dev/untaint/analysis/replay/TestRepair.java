@@ -306,7 +306,8 @@ final class TestRepair {
                     commitsAsTracer
                             ? null
                             : new EngineRun(runId, setup.kind(), 0, cluster.nowMillis, Long.MAX_VALUE, true),
-                    cutTimestamp));
+                    cutTimestamp,
+                    List.of()));
         }
         cluster.abortRequests(cluster.closures[0].getLast()::contains);
         compensations.forEach((name, change) -> {

@@ -210,6 +210,7 @@ final class ContainmentRuns {
                 groups.getLeaders(),
                 scope,
                 earlier.listPins(null),
+                List.of(),
                 needsEngine ? earlier.createEngineSetup(null) : null);
         var run = new RunControl(
                 term.createStamp(), setup, groups, false, term.node.getMonotonicMillis(), term::getClusterMillis);

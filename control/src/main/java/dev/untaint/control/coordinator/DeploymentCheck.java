@@ -2,10 +2,16 @@ package dev.untaint.control.coordinator;
 
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.PlacementTable;
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.step.CodeDigests;
 import dev.untaint.model.step.CodeStop;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -65,6 +71,34 @@ final class DeploymentCheck {
             }
         }
         return new Result(waits.stream().distinct().toList(), isObsolete, delaysPlan);
+    }
+
+    /**
+     * Returns the types that any process declares, unless it is lost. Those of {@code knownTypes} stay until all other
+     * processes of their service have reported.
+     */
+    Set<Cause.DeclaredType> listDeclaredTypes(List<Cause.DeclaredType> knownTypes) {
+        Set<Cause.DeclaredType> types = new LinkedHashSet<>();
+        Map<String, Boolean> completenessByService = new HashMap<>();
+        table.streamMembers()
+                .filter(member -> member.state() != Member.State.REMOVED
+                        && monitor.getUnresponsiveMillis(member.nodeId()) < LOST_MILLIS)
+                .forEach(member -> {
+                    CodeDigests code = monitor.findCode(member.nodeId());
+                    completenessByService.merge(member.service(), code != null, Boolean::logicalAnd);
+                    if (code != null) {
+                        addTypes(member.service(), code.reconciledTypes(), Cause.Kind.RECONCILED, types);
+                        addTypes(member.service(), code.compensatedTypes(), Cause.Kind.COMPENSABLE, types);
+                    }
+                });
+        knownTypes.stream()
+                .filter(type -> !completenessByService.getOrDefault(type.service(), false))
+                .forEach(types::add);
+        return types;
+    }
+
+    private static void addTypes(String service, List<String> names, Cause.Kind kind, Set<Cause.DeclaredType> types) {
+        names.forEach(name -> types.add(new Cause.DeclaredType(service, Cause.deriveTypeId(service, name), kind)));
     }
 
     /** Returns the processes of {@code service} that are not lost, or else those that have reported in this term. */

@@ -11,6 +11,7 @@ import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.Move;
 import dev.untaint.model.placement.Replacement;
 import dev.untaint.model.placement.ReplacementTable;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.ResubmissionProgress;
 import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.Pin;
@@ -107,6 +108,10 @@ public sealed interface MetadataCommand {
     /** Puts pins that services have declared in force, for all further repairs. */
     @Tag(30)
     record AcceptServicePins(List<Pin> pins) implements MetadataCommand {}
+
+    /** Replaces the compensators and reconcilers with which further repairs decide about consequences. */
+    @Tag(125)
+    record SetDeclaredTypes(List<Cause.DeclaredType> types) implements MetadataCommand {}
 
     @Tag(2)
     record Cancel(long repairId, String reason, @Since(4) boolean onlyIfUnapplied) implements MetadataCommand {

@@ -4,6 +4,7 @@ import dev.untaint.control.lineage.LineageState;
 import dev.untaint.model.codec.Evolvable;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.placement.ReplacementTable;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.repair.Pin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,8 @@ public record MetadataSnapshot(
         @Since(4) PlacementState.@Nullable Snapshot placement,
         @Since(4) @Nullable ReplacementTable replacements,
         @Since(9) List<Pin> servicePins,
-        @Since(10) long backupMillis) {
+        @Since(10) long backupMillis,
+        @Since(12) List<Cause.DeclaredType> declaredTypes) {
     public static final MetadataSnapshot EMPTY = new MetadataSnapshot(
             List.of(),
             0,
@@ -33,5 +35,6 @@ public record MetadataSnapshot(
             null,
             null,
             List.of(),
-            0);
+            0,
+            List.of());
 }

@@ -9,6 +9,7 @@ import dev.untaint.model.lineage.LogReceipt;
 import dev.untaint.model.lineage.LossAcceptance;
 import dev.untaint.model.placement.Replacement;
 import dev.untaint.model.placement.ReplacementTable;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.repair.SignOff;
 import dev.untaint.model.selector.IdCounts;
@@ -43,6 +44,7 @@ final class MetadataState {
     private long lastRepairId;
     private long lastOrder;
     private long backupMillis;
+    private List<Cause.DeclaredType> declaredTypes;
 
     MetadataState(Topology topology, MetadataSnapshot snapshot) {
         layout = new LayoutDecisions(topology, snapshot.layout());
@@ -56,6 +58,7 @@ final class MetadataState {
                 snapshot.policies(), repairs::get, lineage.getAcceptance().timeMillis());
         placement = new PlacementState(snapshot.placement(), this::hasShard);
         backupMillis = snapshot.backupMillis();
+        declaredTypes = snapshot.declaredTypes();
         replacements = Objects.requireNonNullElse(snapshot.replacements(), ReplacementTable.EMPTY);
     }
 
@@ -68,6 +71,10 @@ final class MetadataState {
         placement = new PlacementState(null, this::hasShard);
         replacements = ReplacementTable.EMPTY;
         backupMillis = 0;
+    }
+
+    List<Cause.DeclaredType> getDeclaredTypes() {
+        return declaredTypes;
     }
 
     long getBackupMillis() {
@@ -86,7 +93,8 @@ final class MetadataState {
                 placement.createSnapshot(),
                 replacements,
                 List.copyOf(servicePins),
-                backupMillis);
+                backupMillis,
+                declaredTypes);
     }
 
     LineageState getLineage() {
@@ -194,6 +202,10 @@ final class MetadataState {
             case MetadataCommand.RevokeToken(String name) -> adminRecords.revokeToken(name);
             case MetadataCommand.AddSignOff(SignOff signOff) -> adminRecords.addSignOff(signOff);
             case MetadataCommand.Create create -> createRepair(create);
+            case MetadataCommand.SetDeclaredTypes(List<Cause.DeclaredType> types) -> {
+                declaredTypes = types;
+                yield new Accepted(0);
+            }
             case MetadataCommand.AcceptServicePins(List<Pin> pins) -> {
                 servicePins.addAll(pins);
                 yield new Accepted(0);

@@ -1,6 +1,7 @@
 package dev.untaint.control.coordinator;
 
 import dev.untaint.model.id.Stamp;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.TraceCounts;
@@ -124,6 +125,13 @@ final class RepairScheduler {
             proposeCommand(pinCommand);
             return;
         }
+        if (state.getRepairs().stream().anyMatch(Repair::isUncommitted)) {
+            Set<Cause.DeclaredType> types = deployments.listDeclaredTypes(state.getDeclaredTypes());
+            if (!types.equals(Set.copyOf(state.getDeclaredTypes()))) {
+                proposeCommand(new MetadataCommand.SetDeclaredTypes(List.copyOf(types)));
+                return;
+            }
+        }
         MetadataCommand creation = reapplication.pollCommand();
         if (creation != null) {
             proposeCommand(creation);
@@ -184,6 +192,7 @@ final class RepairScheduler {
         engineRemovalIds.retainAll(selectedIds);
         runs.values()
                 .removeIf(run -> !run.getSetup().leaders().equals(leaders)
+                        || !run.getSetup().declaredTypes().equals(state.getDeclaredTypes())
                         || run.getSetup().epoch() != epoch + 1
                         || (run.getPhase() != ControlMessage.RunPhase.TRACE
                                 && (current == null
@@ -205,6 +214,7 @@ final class RepairScheduler {
                                     leaders,
                                     null,
                                     earlier.listPins(repair),
+                                    state.getDeclaredTypes(),
                                     repair.kind().replays() || engineRemovalIds.contains(repair.id())
                                             ? earlier.createEngineSetup(repair, groups.listLostEpochs())
                                             : null),

@@ -111,6 +111,7 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
                     StreamRecord.EmitReleased _,
                     StreamRecord.EffectOutcomeRecorded _,
                     StreamRecord.EmitHeld _,
+                    StreamRecord.MissedCommand _,
                     StreamRecord.HeldChildResolved _ -> true;
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()

@@ -218,7 +218,8 @@ abstract class TraceRun {
                 false,
                 setup.scope(),
                 setup.scope() == null, // A containment must not wait for a shard, and may hold too much.
-                setup.pins());
+                setup.pins(),
+                setup.declaredTypes());
     }
 
     /** Starts the current round if all shards are ready for it. */
@@ -281,7 +282,8 @@ abstract class TraceRun {
                 term.node.getClusterMillisOrUnknown(),
                 setup.pins(),
                 null,
-                directive.cutoverTimestamp());
+                directive.cutoverTimestamp(),
+                setup.declaredTypes());
     }
 
     private FoldBases createBases() {

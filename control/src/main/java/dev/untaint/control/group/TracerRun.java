@@ -65,6 +65,7 @@ final class TracerRun extends TraceRun {
         if (nextSetup.repairId() != setup.repairId()
                 || nextSetup.engine() != null
                 || !nextSetup.pins().equals(setup.pins())
+                || !nextSetup.declaredTypes().equals(setup.declaredTypes())
                 || nextSetup.epoch() != setup.epoch()
                 || !Arrays.equals(codec.encode(nextSetup.selector()), codec.encode(setup.selector()))
                 || nextLayoutSequence != layoutSequence

@@ -102,7 +102,8 @@ class PlacementPlannerTest {
             shards.add(new ShardReport(assignments.size(), ShardReport.Role.SERVING, 1, false, rate, false, false));
             assignments.add(Assignment.createInitial(assignments.size()).withOwner(nodeId, 1));
         }
-        monitor.addReport(new MemberReport(members.getLast(), 1, false, 0, false, shards, new CodeDigests(0, 0)));
+        monitor.addReport(new MemberReport(
+                members.getLast(), 1, false, 0, false, shards, new CodeDigests(0, 0, List.of(), List.of())));
     }
 
     private PlacementPlanner createPlanner() {

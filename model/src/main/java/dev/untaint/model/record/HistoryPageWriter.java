@@ -122,7 +122,7 @@ public final class HistoryPageWriter {
         out.writeSigned(idTime - section.lastIdTime);
         section.lastIdTime = idTime;
         out.writeSigned(request.id() & ((1 << ID_LOW_BITS) - 1));
-        Cause cause = includesDetails ? null : step.details().cause();
+        Cause cause = includesDetails ? null : step.details().findConsequenceCause();
         out.writeSigned(cause == null ? request.parentId() : cause.requestId());
         out.writeString(step.key());
         out.writeString(request.principal());

@@ -31,6 +31,10 @@ public record RequestInfo(
         return parentId == Ids.NONE && principal.equals(RECONCILER_PRINCIPAL);
     }
 
+    public boolean isReconcilerDescendant() {
+        return parentId != Ids.NONE && principal.equals(RECONCILER_PRINCIPAL);
+    }
+
     /** Returns false for the descendants and the sender of a resubmitted request, too. */
     public boolean isResubmitted() {
         return rerun != null && rerun.requestId() == id && !rerun.isRedelivery();

@@ -170,4 +170,9 @@ public record StepDetails(
             return withheld && effectId != getPartnerId();
         }
     }
+
+    /** Returns the cause of a consequence. That of a reconciler makes it none. */
+    public @Nullable Cause findConsequenceCause() {
+        return cause == null || cause.kind() == Cause.Kind.RECONCILED ? null : cause;
+    }
 }

@@ -428,6 +428,31 @@ public sealed interface StreamRecord {
             return pairing.source().epoch();
         }
     }
+    /** A command has not made its booking, so a worklist may list it. {@code epoch} is the shard's. */
+    sealed interface MissedCommand extends RepairRecord {
+        int MAX_INPUT_BYTES = 4 << 10;
+
+        String key();
+
+        String handler();
+
+        /** Returns an empty array if the input has more than {@link #MAX_INPUT_BYTES}. */
+        byte[] input();
+
+        static byte[] limitInput(byte[] input) {
+            return input.length <= MAX_INPUT_BYTES ? input : new byte[0];
+        }
+    }
+
+    /** A descendant of a reconciler has failed. It is atomic with that request's last step. */
+    @Tag(123)
+    record ReconcilerChildFailed(int epoch, long requestId, String key, String handler, byte[] input, String error)
+            implements MissedCommand {}
+
+    /** A command that names {@code effectId} as its cause is refused. It is durable before the response. */
+    @Tag(124)
+    record ConsequenceRefused(int epoch, long effectId, String key, String handler, byte[] input)
+            implements MissedCommand {}
 
     record FieldChange(String field, Value before, Value after) {}
 }

@@ -3,6 +3,7 @@ package dev.untaint.model.repair;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.selector.Selector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,8 @@ public record Closure(
         @Since(5) long cutoverMillis,
         @Since(9) List<Pin> pins,
         @Since(9) @Nullable EngineRun engineRun,
-        @Since(9) long cutoverTimestamp)
+        @Since(9) long cutoverTimestamp,
+        @Since(12) List<Cause.DeclaredType> declaredTypes)
         implements Revocations.Decisions {
     /** The result of {@link #findCause} for a request that no batch has. */
     public static final long NO_CAUSE = -1;
@@ -49,7 +51,19 @@ public record Closure(
             long endOffset,
             @Nullable FoldBases bases,
             long cutoverMillis) {
-        this(repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, List.of(), null, 0);
+        this(
+                repairId,
+                epoch,
+                selector,
+                batches,
+                firstOffset,
+                endOffset,
+                bases,
+                cutoverMillis,
+                List.of(),
+                null,
+                0,
+                List.of());
     }
 
     /** Creates a closure without bases. */
@@ -70,7 +84,8 @@ public record Closure(
                 cutoverMillis,
                 pins,
                 engineRun,
-                cutoverTimestamp);
+                cutoverTimestamp,
+                declaredTypes);
     }
 
     public FoldBases getBases() {
@@ -89,7 +104,8 @@ public record Closure(
                 cutoverMillis,
                 pins,
                 engineRun,
-                cutoverTimestamp);
+                cutoverTimestamp,
+                declaredTypes);
     }
 
     /** Returns this closure with nothing but its members in its batches. */
@@ -141,7 +157,8 @@ public record Closure(
                 cutoverMillis,
                 pins,
                 otherRun,
-                cutoverTimestamp);
+                cutoverTimestamp,
+                declaredTypes);
     }
 
     /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */

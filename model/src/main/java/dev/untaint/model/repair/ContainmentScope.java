@@ -1,12 +1,14 @@
 package dev.untaint.model.repair;
 
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.Rerun;
 import dev.untaint.model.selector.Selector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Decides which requests a run marks for one or more containments.
@@ -77,6 +79,19 @@ public record ContainmentScope(
     public boolean mayHaveLostTaint(long requestMillis) {
         return requestMillis < lossMillis
                 && containments.stream().anyMatch(containment -> containment.mayPrecedeLoss(lossMillis));
+    }
+
+    /**
+     * Returns whether one of {@code closures} has corrected the payload of a reconciler, which has {@code cause}, while
+     * a containment may have been in force. Its step stays, and still has the forged payload.
+     */
+    public boolean marksReconciler(Cause cause, List<Closure> closures) {
+        return closures.stream()
+                .filter(closure -> closure.epoch() > cause.epoch()
+                        && containments.stream().anyMatch(entry -> entry.mayPrecedeLoss(closure.cutoverMillis())))
+                .flatMapToLong(closure ->
+                        LongStream.of(cause.requestId(), cause.emitId()).map(closure::findCause))
+                .anyMatch(decision -> decision != Closure.NO_CAUSE && !MemberBatch.isKept(decision));
     }
 
     /**

@@ -40,7 +40,7 @@ public record FoundRequest(
                 step.request(),
                 input == null ? null : new RootCall(shard.service(), step.key(), step.handler(), input),
                 step.details().ancestry(),
-                step.details().cause());
+                step.details().findConsequenceCause());
     }
 
     public static FoundRequest ofChild(RequestInfo sender, Op.Send send) {

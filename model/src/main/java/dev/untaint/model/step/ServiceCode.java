@@ -29,7 +29,11 @@ public interface ServiceCode extends Operations, HandlerCode {
         for (HandlerCode earlier : listEarlierVersions()) {
             versions = ByteSlice.computeHash(versions, earlier.getVersion());
         }
-        return new CodeDigests(Digests.digestNames(0, listResubmittableHandlers()), versions);
+        return new CodeDigests(
+                Digests.digestNames(0, listResubmittableHandlers()),
+                versions,
+                getReconciledTypes().stream().sorted().toList(),
+                listCompensatedTypes());
     }
 
     /** Returns the seed of a new call. A call that uses it records it. The default is reproducible, for simulations. */
@@ -85,6 +89,11 @@ public interface ServiceCode extends Operations, HandlerCode {
     }
 
     boolean hasCompensator(String type);
+
+    /** Returns the effect types that have a compensator, sorted. */
+    default List<String> listCompensatedTypes() {
+        return List.of();
+    }
 
     /** Returns the names of the fields that the service pins. */
     default List<String> getPinnedFields() {

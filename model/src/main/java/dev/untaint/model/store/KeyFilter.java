@@ -54,6 +54,7 @@ public record KeyFilter(Predicate<String> isSelected) {
             case StreamRecord.Resubmitted _,
                     StreamRecord.Withheld _,
                     StreamRecord.EffectOutcomeRecorded _,
+                    StreamRecord.MissedCommand _,
                     StreamRecord.HeldChildResolved _,
                     StreamRecord.CommandTimedOut _,
                     StreamRecord.ReplyLost _ -> null;

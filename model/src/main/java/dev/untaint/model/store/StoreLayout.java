@@ -67,6 +67,7 @@ public final class StoreLayout {
                     StreamRecord.CommandTimedOut _,
                     StreamRecord.Withheld _,
                     StreamRecord.EffectOutcomeRecorded _,
+                    StreamRecord.MissedCommand _,
                     StreamRecord.HeldChildResolved _,
                     StreamRecord.Revised _,
                     StreamRecord.Resubmitted _ -> {}

@@ -116,16 +116,15 @@ public record StoredEffect(
                 ancestry.orUnknown(emit.effectId()).entries().getFirst().requestId());
     }
 
-    /**
-     * Returns the cause of an attempt in {@code attemptEpoch}. {@code clockTimestamp} follows all steps of the shard.
-     */
-    public Cause createCause(String service, int attemptEpoch, long clockTimestamp, Cause.Kind kind) {
+    /** Returns the cause of an attempt in {@code attemptEpoch}. The id of a released effect follows its emit. */
+    public Cause createCause(String service, int attemptEpoch, Cause.Kind kind) {
         return new Cause(
                 requestId,
                 emit.effectId(),
                 Cause.deriveEmitId(requestId, service, key, emit),
                 attemptEpoch,
-                timestamp == Timestamps.NONE ? clockTimestamp : timestamp,
-                kind);
+                timestamp == Timestamps.NONE ? Timestamps.createFirst(Ids.getTimeMillis(emit.effectId())) : timestamp,
+                kind,
+                Cause.deriveTypeId(service, emit.type()));
     }
 }

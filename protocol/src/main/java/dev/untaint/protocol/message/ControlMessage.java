@@ -3,6 +3,7 @@ package dev.untaint.protocol.message;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.id.Stamp;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.repair.Clearance;
 import dev.untaint.model.repair.ContainmentScope;
 import dev.untaint.model.repair.EngineSetup;
@@ -103,13 +104,16 @@ public sealed interface ControlMessage extends Message {
             List<Leader> leaders,
             @Nullable ContainmentScope scope,
             List<Pin> pins,
+            List<Cause.DeclaredType> declaredTypes,
             @Nullable EngineSetup engine) {
         public RunSetup withEngine(EngineSetup otherEngine) {
-            return new RunSetup(repairId, epoch, selector, retainedFromMillis, leaders, scope, pins, otherEngine);
+            return new RunSetup(
+                    repairId, epoch, selector, retainedFromMillis, leaders, scope, pins, declaredTypes, otherEngine);
         }
 
         public RunSetup withRepairId(long otherRepairId) {
-            return new RunSetup(otherRepairId, epoch, selector, retainedFromMillis, leaders, scope, pins, engine);
+            return new RunSetup(
+                    otherRepairId, epoch, selector, retainedFromMillis, leaders, scope, pins, declaredTypes, engine);
         }
     }
 

@@ -140,7 +140,8 @@ public final class CauseTokens {
                 cause.emitId(),
                 Math.min(cause.epoch(), source.epoch()),
                 cause.timestamp(),
-                cause.kind());
+                cause.kind(),
+                cause.typeId());
     }
 
     private static InvalidRequestException createRefusal() {

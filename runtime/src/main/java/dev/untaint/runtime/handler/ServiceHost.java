@@ -136,7 +136,8 @@ public final class ServiceHost implements ServiceCode {
         for (Service earlier : service.earlierVersions()) {
             versions = Digests.digestNames(versions, earlier.handlers().keySet());
         }
-        return new CodeDigests(declared.resubmittableHandlers(), versions);
+        return new CodeDigests(
+                declared.resubmittableHandlers(), versions, declared.reconciledTypes(), declared.compensatedTypes());
     }
 
     @Override
@@ -304,6 +305,14 @@ public final class ServiceHost implements ServiceCode {
     /** Must precede the shard's first effect. */
     public void setCauseTokens(CauseTokens tokens) {
         causeTokens = tokens;
+    }
+
+    @Override
+    public List<String> listCompensatedTypes() {
+        return service.effects().keySet().stream()
+                .filter(this::hasCompensator)
+                .sorted()
+                .toList();
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.RestoreSource;
+import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Cause;
@@ -18,8 +19,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class CauseTokensTest {
-    private static final Cause CAUSE =
-            new Cause(1L << 50, (1L << 50) + 9, Ids.createEmitId(-1), 3, 1L << 51, Cause.Kind.COMPENSABLE);
+    private static final Cause CAUSE = new Cause(
+            1L << 50,
+            (1L << 50) + 9,
+            Ids.createEmitId(-1),
+            3,
+            1L << 51,
+            Cause.Kind.COMPENSABLE,
+            Cause.deriveTypeId("bank", "payout"));
 
     private final CauseTokens tokens = createTokens("cluster", "key");
 
@@ -88,7 +95,8 @@ class CauseTokensTest {
     void tokenWithoutASecretKeyIsValidOnlyForAnEffectFromBeforeTls() {
         long effectMillis = Ids.START_MILLIS + 1_000;
         long id = Ids.create(effectMillis, 0, false, 0);
-        var cause = new Cause(id, id + 1, CAUSE.emitId(), 0, Timestamps.createFirst(effectMillis), CAUSE.kind());
+        var cause = new Cause(
+                id, id + 1, CAUSE.emitId(), 0, Timestamps.createFirst(effectMillis), CAUSE.kind(), CAUSE.typeId());
         String token = createTokens("cluster", CauseTokens.HEADER).sign(cause);
 
         assertThat(createTokens("cluster", "key." + effectMillis).verify(token)).isEqualTo(cause);
@@ -108,4 +116,16 @@ class CauseTokensTest {
     private static CauseTokens createTokens(String clusterId, String key) {
         return new CauseTokens(clusterId, List.of(), () -> key.getBytes(UTF_8));
     }
+
+    @Test
+    void causeOfAnEarlierReleaseHasNoType() {
+        var old = new EarlierCause(1L << 50, 7, CAUSE.emitId(), 3, 1L << 51, Cause.Kind.COMPENSABLE);
+
+        assertThat(Cause.CODEC.decode(Codecs.get(EarlierCause.class).encode(old)))
+                .isEqualTo(new Cause(1L << 50, 7, CAUSE.emitId(), 3, 1L << 51, Cause.Kind.COMPENSABLE, Cause.NO_TYPE));
+    }
+
+    /** The layout up to schema version 11. */
+    public record EarlierCause(
+            long requestId, long effectId, long emitId, int epoch, long timestamp, Cause.Kind kind) {}
 }

@@ -7,6 +7,7 @@ import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Fork;
 import dev.untaint.model.selector.RequestOrigin;
 import dev.untaint.protocol.message.StreamMessage;
@@ -236,7 +237,17 @@ public final class Admission {
         parts.repair.lookups.addExact(StreamMessage.LookupItem.ofCause(cause), (verdict, lookupEpoch) -> {
             String effect = "effect " + Ids.formatEffectId(cause.effectId());
             if (verdict != Verdict.SURVIVING) {
-                parts.runner.abort(call, Outcome.REQUEST_UNDONE, "a repair has undone or changed its cause, " + effect);
+                // The consumer drops the message, and a later repair may rely on the effect again.
+                long position = session.stream.append(new StreamRecord.ConsequenceRefused(
+                        lookupEpoch,
+                        cause.effectId(),
+                        call.key,
+                        call.handler,
+                        StreamRecord.MissedCommand.limitInput(call.input)));
+                session.stream.awaitDurable(
+                        position,
+                        () -> parts.runner.abort(
+                                call, Outcome.REQUEST_UNDONE, "a repair has undone or changed its cause, " + effect));
             } else if (cause.epoch() < parts.repair.lookups.getExpiredEpoch()) {
                 parts.runner.abort(
                         call,

@@ -91,7 +91,7 @@ public final class LegacyEmits {
         var pairing = new StepDetails.PairedEmit.Pairing(
                 emit.type(), Rerun.PriorEffect.computeDigest(emit.payload()), Ids.NONE, 0, true);
         long timeMillis = context.getClusterMillis();
-        long position = session.stream.appendAttached(new StreamRecord.Step(
+        var step = new StreamRecord.Step(
                 record.request(),
                 EmitsDeferred.EMIT_PATH,
                 record.key(),
@@ -104,7 +104,7 @@ public final class LegacyEmits {
                 null,
                 session.clock.createTimestamp(timeMillis),
                 StepDetails.create(
-                        record.run(), List.of(new StepDetails.PairedEmit(0, emit.effectId(), false, false, pairing)))));
-        parts.effects.add(new StoredEffect(record.key(), record.request(), emit, epoch), position);
+                        record.run(), List.of(new StepDetails.PairedEmit(0, emit.effectId(), false, false, pairing))));
+        parts.effects.add(new StoredEffect(step, emit), session.stream.appendAttached(step));
     }
 }

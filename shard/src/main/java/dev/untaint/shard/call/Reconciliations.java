@@ -1,7 +1,9 @@
 package dev.untaint.shard.call;
 
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.EffectPairing;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the reconcilers that are due, each as a one-step request, ahead of all other calls of its key. The store has
@@ -74,10 +77,7 @@ public final class Reconciliations {
             EffectPairing.Reconciliation due = Objects.requireNonNull(pairing.reconciliation());
             String error = output.outcome() == Outcome.OK ? "" : "the reconciler failed: " + output.getMessage();
             List<EffectPairing> ended = List.of(pairing.withReconciliation(new EffectPairing.Reconciliation(
-                    due.requestId(),
-                    due.previousPayload(),
-                    true,
-                    error.substring(0, Math.min(error.length(), MAX_ERROR_LENGTH)))));
+                    due.requestId(), due.previousPayload(), true, truncateError(error))));
             var record = new StreamRecord.EffectsPaired(pairing.source().epoch(), ended);
             if (error.isEmpty()) {
                 session.stream.appendAttached(record);
@@ -100,6 +100,7 @@ public final class Reconciliations {
             var request = new RequestInfo(due.requestId(), Ids.NONE, RequestInfo.RECONCILER_PRINCIPAL, TraceId.NONE);
             byte[] input = ('"' + Ids.formatEffectId(pairing.getEffectId()) + '"').getBytes(StandardCharsets.UTF_8);
             Call call = new Call(this, request, Call.NO_EPOCH, "", key, HANDLER_PREFIX + pairing.type(), input, false);
+            call.cause = createCause(pairing);
             call.execution = !context.code.hasReconciler(pairing.type())
                     ? new Resumption.StoppedExecution(Outcome.HANDLER_FAILED, "this version of the service has none")
                     : context.code.createReconciliation(
@@ -167,6 +168,28 @@ public final class Reconciliations {
     static boolean isPartOfRepair(Call call) {
         return call.origin instanceof KeyQueue queue
                 && !queue.pairings.getFirst().source().isLate();
+    }
+
+    static String truncateError(String error) {
+        return error.substring(0, Math.min(error.length(), MAX_ERROR_LENGTH));
+    }
+
+    /** Links the reconciler to the emit whose payload it books, if there is one, for the traces of containments. */
+    private @Nullable Cause createCause(EffectPairing pairing) {
+        EffectPairing.Emit emit = pairing.emit();
+        if (emit == null) {
+            return null;
+        }
+        long emitterId = emit.request().id();
+        var op = new Op.Emit(pairing.getEffectId(), pairing.type(), emit.payload(), 0);
+        return new Cause(
+                emitterId,
+                op.effectId(),
+                Cause.deriveEmitId(emitterId, context.info.service(), pairing.key(), op),
+                pairing.source().epoch(),
+                emit.timestamp(),
+                Cause.Kind.RECONCILED,
+                Cause.NO_TYPE);
     }
 
     private void addDueCount(EffectPairing pairing, int change) {

@@ -304,6 +304,15 @@ final class StepRecorder {
     /** Adds a child's outcome to its marker, or lists a client's command that cannot be completed. */
     private void recordRequestEnd(Call call, CallOutput output) {
         long id = call.request.id();
+        if (output.outcome() != Outcome.OK && call.request.isReconcilerDescendant()) {
+            call.markerPosition = session.stream.appendAttached(new StreamRecord.ReconcilerChildFailed(
+                    call.epoch,
+                    id,
+                    call.key,
+                    call.handler,
+                    StreamRecord.MissedCommand.limitInput(call.input),
+                    Reconciliations.truncateError(output.getMessage())));
+        }
         if (call.childDueMillis != 0 && call.stepCount > 1) {
             call.markerPosition = session.stream.appendAttached(
                     new StreamRecord.ChildFinished(id, call.childDueMillis, output.outcome()));

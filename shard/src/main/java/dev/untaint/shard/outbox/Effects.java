@@ -493,10 +493,9 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
                 ? Cause.Kind.RECONCILED
                 : context.code.hasCompensator(emit.type()) ? Cause.Kind.COMPENSABLE : Cause.Kind.IRREVERSIBLE;
         int epoch = entry.causeEpoch;
-        long timestamp = session.clock.getTimestamp();
         context.code.executeEffect(
                 emit,
-                () -> entry.stored.createCause(context.info.service(), epoch, timestamp, kind),
+                () -> entry.stored.createCause(context.info.service(), epoch, kind),
                 session.guard(succeeded -> endAttempt(entry, succeeded)));
     }
 

@@ -235,6 +235,10 @@ final class ShardHistory {
         return records.stepRequests.getInt(step);
     }
 
+    boolean isReconciler(int step) {
+        return records.reconcilerPositions.contains(getPosition(step));
+    }
+
     int getMember(int step) {
         return requests.getMember(getRequest(step));
     }

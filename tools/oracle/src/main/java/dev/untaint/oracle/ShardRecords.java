@@ -1,6 +1,7 @@
 package dev.untaint.oracle;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ final class ShardRecords {
     final List<String> fieldNames = new ArrayList<>(List.of(""));
     final Object2IntOpenHashMap<String> nameIndexes = new Object2IntOpenHashMap<>();
 
+    final LongOpenHashSet reconcilerPositions = new LongOpenHashSet();
     final Column stepPositions = new Column();
     final Column stepRequests = new Column();
     final Column stepKeys = new Column();
@@ -63,6 +65,9 @@ final class ShardRecords {
 
     void addStep(Step step, int key, int request) {
         int firstOp = opHeaders.size();
+        if (step.isReconciler()) {
+            reconcilerPositions.add(step.position());
+        }
         for (Op op : step.ops()) {
             switch (op) {
                 case Op.Get get -> addFieldOp(get.field(), OpKind.GET, get.version());

@@ -134,7 +134,8 @@ final class ShardReplay {
 
         private void checkSurvivingObservation(int op, int removalEpoch) {
             for (int later = epoch + 1; later <= lastEpoch && later < removalEpoch; later++) {
-                if (opaque[later] || isObservedDifferently(op, values[later - 1], values[later])) {
+                if ((opaque[later] && !shard.isReconciler(shard.getStep(op)))
+                        || isObservedDifferently(op, values[later - 1], values[later])) {
                     String clean = opaque[later] ? "the result of different operations" : values[later].toString();
                     violations.add(
                             Check.CLOSED_UNDER_OBSERVATION,

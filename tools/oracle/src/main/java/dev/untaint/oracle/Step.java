@@ -11,4 +11,10 @@ public record Step(
         long parentRequestId,
         String principal,
         String traceId,
-        List<Op> ops) {}
+        List<Op> ops) {
+    public static final String RECONCILER_PRINCIPAL = "untaint:reconciler";
+
+    boolean isReconciler() {
+        return parentRequestId == RequestIds.NONE && principal.equals(RECONCILER_PRINCIPAL);
+    }
+}

@@ -133,6 +133,109 @@ class CauseTest {
         scenario.assertPromisesHold();
     }
 
+    @Test
+    void replayKeepsAConsequenceWhoseEmitMovesToALaterStep() {
+        var emit = new Instruction.Emit(EffectType.PAYOUT, 0, "fixed");
+        scenario.runCommand(
+                USER,
+                A,
+                GET,
+                chooseByRate(List.of(new Instruction.Sleep(1), emit), List.of(emit, new Instruction.Sleep(1))));
+        scenario.runFor(EFFECT_MILLIS);
+        consume(causes.getLast());
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(consume(causes.getLast())).isEqualTo(Outcome.OK);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void replayKeepsTheConsequenceOfTheOlderOfTwoEqualEffects() {
+        var emit = new Instruction.Emit(EffectType.PAYOUT, 0, "fixed");
+        scenario.runCommand(USER, A, GET, chooseByRate(List.of(emit), List.of(emit, emit)));
+        scenario.runFor(EFFECT_MILLIS);
+        causes.sort(Comparator.comparingLong(Cause::effectId));
+        causes.forEach(this::consume);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(causes).map(this::consume).containsExactly(Outcome.OK, Outcome.REQUEST_UNDONE);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void revertRestoresAConsequenceWhoseEmitHadAnotherDelay() {
+        scenario.runCommand(
+                USER,
+                A,
+                GET,
+                chooseByRate(
+                        List.of(new Instruction.Emit(EffectType.PAYOUT, 60_000, "fixed")),
+                        List.of(new Instruction.Emit(EffectType.PAYOUT, 0, "fixed"))));
+        scenario.runFor(EFFECT_MILLIS);
+        consume(causes.getLast());
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        scenario.assertPromisesHold();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REMOVE", "REPLAY"})
+    void consequenceStaysIfAReconcilerIsDeployedAfterItsEffect(RepairKind kind) {
+        Cause cause = publishRate(EffectType.PAYOUT);
+        consume(cause);
+        scenario.getSimulation().getDeployment().setReconciledType(EffectType.PAYOUT);
+        scenario.runFor(EFFECT_MILLIS);
+
+        scenario.runRepair(kind, FORGER);
+
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Step.class))
+                .anyMatch(step -> step.request().isReconciler());
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(consume(cause)).isEqualTo(Outcome.OK);
+    }
+
+    @Test
+    void revertRestoresNoConsequenceIfACompensatorIsDeployedAfterItsEffect() {
+        Cause cause = publishRate(EffectType.PAYOUT);
+        consume(cause);
+        scenario.getSimulation().getDeployment().setCompensatedType(EffectType.PAYOUT);
+        scenario.runFor(EFFECT_MILLIS);
+
+        scenario.runRepair(RepairKind.REVERT, scenario.runRepair(RepairKind.REMOVE, FORGER));
+
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        assertThat(consume(cause)).isEqualTo(Outcome.REQUEST_UNDONE);
+    }
+
+    @Test
+    void allAttemptsOfAReleasedEffectHaveOneCause() {
+        publishRate(EffectType.PAYOUT);
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        causes.clear();
+        scenario.getSimulation().getSink().setFailureProbability(1);
+
+        releaseCorrection();
+        scenario.runCommand(USER, A, add(1));
+        int attemptCount = causes.size();
+        scenario.waitUntil("the effect is attempted again", () -> causes.size() > attemptCount);
+
+        assertThat(attemptCount).isPositive();
+        assertThat(causes).containsOnly(causes.getFirst());
+    }
+
+    /** Requires a {@code GET} of the rate before it. */
+    private static Instruction chooseByRate(List<Instruction> honest, List<Instruction> forged) {
+        return new Instruction.Choose(List.of(honest, forged));
+    }
+
     private void releaseCorrection() {
         Release release = Release.listCorrections(scenario.listDurableRecords(A, StreamRecord.EffectsPaired.class)
                         .getLast())
@@ -205,7 +308,13 @@ class CauseTest {
     void replayThatMissesTheChangedEmitIsDetected() {
         Cause cause = publishRate(EffectType.PAYOUT);
         consume(new Cause(
-                cause.requestId(), cause.effectId(), Ids.createEmitId(1), 0, cause.timestamp(), cause.kind()));
+                cause.requestId(),
+                cause.effectId(),
+                Ids.createEmitId(1),
+                0,
+                cause.timestamp(),
+                cause.kind(),
+                cause.typeId()));
 
         scenario.runRepair(RepairKind.REPLAY, FORGER);
 
@@ -219,7 +328,14 @@ class CauseTest {
         Cause cause = publishRate(EffectType.PAYOUT);
         scenario.runRepair(RepairKind.REMOVE, FORGER);
         // The token claims an attempt after the repair, so the shard looks nothing up.
-        consume(new Cause(cause.requestId(), cause.effectId(), cause.emitId(), 1, cause.timestamp(), cause.kind()));
+        consume(new Cause(
+                cause.requestId(),
+                cause.effectId(),
+                cause.emitId(),
+                1,
+                cause.timestamp(),
+                cause.kind(),
+                cause.typeId()));
 
         assertThat(scenario.getSimulation().finish())
                 .anyMatch(violation -> violation.description().contains("CLOSED_UNDER_SEND: repair 1 omits"));

@@ -16,6 +16,7 @@ import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.LayoutChange;
@@ -28,6 +29,7 @@ import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ReconcilerExecution;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
@@ -101,6 +103,43 @@ class ContainmentHoldTest {
 
         assertEffects(1, 1);
         assertThat(durableState.getRepairs().getFirst().state()).isInstanceOf(Repair.Unapplied.class);
+        liftAndVerify(2);
+    }
+
+    @Test
+    void effectThatDependsOnAReconcilerOfAForgedPayloadIsHeldUntilTheLift() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        scenario.runCommand(USER, A, set(80));
+        runAsForger(A, set(1_000_000));
+        scenario.runCommand(ACCOMPLICE, A, set(99));
+        scenario.runCommand(USER, A, GET, new Instruction.PlusRegister(new Instruction.Emit(EffectType.TRANSFER, 0)));
+        scenario.runFor(1_000);
+        containPrincipal(FORGER);
+        containPrincipal(ACCOMPLICE);
+
+        scenario.runRepair(RepairKind.REPLAY, ACCOMPLICE);
+        scenario.runCommand(USER, A, new Instruction.Get(ReconcilerExecution.FIELD), EMIT);
+        scenario.runCommand(USER, B, EMIT);
+        assertEffects(2, 1);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        assertEffects(2, 1);
+        liftAndVerify(3);
+    }
+
+    @Test
+    void effectThatDependsOnAReconcilerOfAnHonestPayloadRuns() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        scenario.runCommand(USER, A, set(80));
+        runAsForger(A, set(99));
+        scenario.runCommand(USER, A, GET, new Instruction.PlusRegister(new Instruction.Emit(EffectType.TRANSFER, 0)));
+        scenario.runFor(1_000);
+        containPrincipal(FORGER);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        scenario.runCommand(USER, A, new Instruction.Get(ReconcilerExecution.FIELD), EMIT);
+
+        assertEffects(2, 0);
         liftAndVerify(2);
     }
 

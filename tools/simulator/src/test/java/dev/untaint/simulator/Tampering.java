@@ -130,6 +130,7 @@ final class Tampering {
                 setup.leaders(),
                 setup.scope(),
                 setup.pins(),
+                setup.declaredTypes(),
                 setup.engine());
         return new ControlMessage.RunDirective(
                 run.id(), changed, run.round(), run.phase(), run.attempt(), run.cutoverTimestamp(), run.engine());

@@ -59,9 +59,10 @@ final class CallEvaluator {
         data.invalid = false;
         data.awaitedCount = 0;
         Cause cause = data.original.findCause();
-        data.revokedCause = cause != null && scope.requests.emits.isRevoked(cause)
-                ? new Difference(Difference.Kind.INPUT, 0, "", Value.ABSENT, Value.ABSENT, cause.requestId())
-                : null;
+        data.revokedCause =
+                cause != null && scope.requests.emits.isRevoked(cause, data.original.records.getFirst().order)
+                        ? new Difference(Difference.Kind.INPUT, 0, "", Value.ABSENT, Value.ABSENT, cause.requestId())
+                        : null;
         if (data.isChildRoot()) {
             childRoots.updateRoot(data);
         }

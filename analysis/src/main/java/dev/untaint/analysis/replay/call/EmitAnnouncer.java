@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Tells all engines which emits a settled call loses or gains, since any group may have their consequences. */
@@ -76,14 +77,20 @@ final class EmitAnnouncer {
                 || originalEmits.hasEmit(data.call.requestId, emitId);
     }
 
-    private static Map<EmitKey, EmitOrders> groupEmits(CallData data, boolean isRemoved) {
+    private Map<EmitKey, EmitOrders> groupEmits(CallData data, boolean isRemoved) {
         Map<EmitKey, EmitOrders> emits = new LinkedHashMap<>(0);
         Function<EmitKey, EmitOrders> getOrders = key ->
                 emits.computeIfAbsent(key, _ -> EmitOrders.createEmpty(key.delayMillis, data.wasRemoved, isRemoved));
         List<ExecutedStep> baseSteps = data.getBaseSteps();
         for (int index = 0; index < data.original.steps.size(); index++) {
             StepOrder order = data.getRecordedSite(index).order();
-            addEmits(data, data.original.steps.get(index).ops(), order, getOrders.andThen(EmitOrders::original));
+            visitEmits(data, data.original.steps.get(index).ops(), (key, emit) -> {
+                getOrders.apply(key).original().add(removeTies(order));
+                // The rank of the effect among those of other calls is not known here.
+                if (!originalEmits.hasDuplicate(data.call.requestId, data.call.path)) {
+                    getOrders.apply(key).effectIds().add(emit.effectId());
+                }
+            });
         }
         for (int index = 0; index < baseSteps.size(); index++) {
             addEmits(data, baseSteps.get(index).ops(), data.getBaseOrder(index), getOrders.andThen(EmitOrders::base));
@@ -96,13 +103,19 @@ final class EmitAnnouncer {
 
     private static void addEmits(
             CallData data, List<Op> ops, StepOrder order, Function<EmitKey, List<StepOrder>> getOrders) {
+        visitEmits(data, ops, (key, _) -> getOrders.apply(key).add(removeTies(order)));
+    }
+
+    private static StepOrder removeTies(StepOrder order) {
+        return StepOrder.create(order.epoch(), order.timestamp());
+    }
+
+    private static void visitEmits(CallData data, List<Op> ops, BiConsumer<EmitKey, Op.Emit> visitor) {
         for (Op op : ops) {
             if (op instanceof Op.Emit emit) {
                 long id = Cause.deriveEmitId(
                         data.call.requestId, data.fields.name.service(), data.fields.name.key(), emit);
-                getOrders
-                        .apply(new EmitKey(id, emit.delayMillis()))
-                        .add(StepOrder.create(order.epoch(), order.timestamp()));
+                visitor.accept(new EmitKey(id, emit.delayMillis()), emit);
             }
         }
     }

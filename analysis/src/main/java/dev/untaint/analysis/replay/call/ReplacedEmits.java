@@ -19,11 +19,10 @@ import java.util.function.Consumer;
  * A message says so, as one of a call that still lacks the emit.
  */
 public final class ReplacedEmits {
-    /** No call has this path, and no emit this delay. */
+    /** No call has a path with this prefix, and no emit this delay. */
     private static final String CALL_PATH = "replaced";
 
-    private static final EmitOrders MISSING_ORDERS =
-            new EmitOrders(-1, List.of(StepOrder.MIN), List.of(), List.of(), false, false);
+    private static final long DELAY_MILLIS = -1;
 
     private ReplacedEmits() {}
 
@@ -34,7 +33,10 @@ public final class ReplacedEmits {
             EffectPairing.Effect effect = Objects.requireNonNull(replaced.effect());
             var emit = new Op.Emit(effect.id(), replaced.type(), effect.payload(), 0);
             long emitId = Cause.deriveEmitId(effect.requestId(), service, replaced.key(), emit);
-            sink.accept(new EngineMessage.EmitChanged(effect.requestId(), CALL_PATH, emitId, List.of(MISSING_ORDERS)));
+            var orders = new EmitOrders(
+                    DELAY_MILLIS, List.of(effect.id()), List.of(StepOrder.MIN), List.of(), List.of(), false, false);
+            sink.accept(new EngineMessage.EmitChanged(
+                    effect.requestId(), CALL_PATH + effect.id(), emitId, List.of(orders)));
         }
     }
 

@@ -20,4 +20,8 @@ record DirtyValue(
         boolean uncertain,
         boolean lostOperation,
         boolean inChain,
-        @Nullable SubsetRange subsetRange) {}
+        @Nullable SubsetRange subsetRange) {
+    DirtyValue withoutLostOperation() {
+        return new DirtyValue(recorded, corrected, sourceId, uncertain, false, inChain, subsetRange);
+    }
+}

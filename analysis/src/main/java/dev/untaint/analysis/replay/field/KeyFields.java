@@ -231,6 +231,14 @@ public final class KeyFields {
         if (dirty == null && access instanceof Access.Get(Value result)) {
             return result != null && !result.equals(recorded);
         }
+        LoadedRecord record = site.record();
+        if (dirty != null
+                && dirty.lostOperation()
+                && record != null
+                && record.getStep().request().isReconciler()) {
+            // A reconciler reads nothing, so only an add that does not apply removes it.
+            return seesDifference(field, site, access, recorded, dirty.withoutLostOperation());
+        }
         FieldState state = getField(field);
         AccessResult result = new AccessResult(state, recorded, dirty, access);
         // An unchecked step would displace the rerun's at each evaluation, and never stay until an executor checks it.

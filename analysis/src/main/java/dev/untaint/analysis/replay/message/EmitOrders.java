@@ -8,12 +8,14 @@ import java.util.stream.Stream;
 /**
  * The steps at which a call makes the emits with one id and delay. The orders have no tie paths.
  *
+ * @param effectIds those of {@code original}; empty if another call of the request has an equal effect
  * @param base in the corrected history of the earlier repairs
  * @param wasRemoved an earlier repair has removed the request
  * @param isRemoved the corrected history lacks the request
  */
 public record EmitOrders(
         long delayMillis,
+        List<Long> effectIds,
         List<StepOrder> original,
         List<StepOrder> base,
         List<StepOrder> corrected,
@@ -21,13 +23,22 @@ public record EmitOrders(
         boolean isRemoved) {
     public static EmitOrders createEmpty(long delayMillis, boolean wasRemoved, boolean isRemoved) {
         return new EmitOrders(
-                delayMillis, new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(1), wasRemoved, isRemoved);
+                delayMillis,
+                new ArrayList<>(1),
+                new ArrayList<>(1),
+                new ArrayList<>(1),
+                new ArrayList<>(1),
+                wasRemoved,
+                isRemoved);
     }
 
     /** Combines the emits of two calls of one request. */
     public EmitOrders merge(EmitOrders other) {
         return new EmitOrders(
                 delayMillis,
+                Stream.concat(effectIds.stream(), other.effectIds.stream())
+                        .sorted()
+                        .toList(),
                 mergeOrders(original, other.original),
                 mergeOrders(base, other.base),
                 mergeOrders(corrected, other.corrected),

@@ -5,6 +5,7 @@ import dev.untaint.analysis.replay.message.EmitOrders;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.EarlierRepairs;
 import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.analysis.trace.collection.ByteArena;
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
@@ -14,11 +15,17 @@ import dev.untaint.model.record.Cause;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.Revocations;
+import dev.untaint.model.replay.StepOrder;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * Which emits the corrected history loses or regains, and so which consequences it can keep. It changes like the
@@ -42,6 +49,11 @@ public final class EmitTable {
         public long findCause(long id) {
             return members.findCause(id);
         }
+
+        @Override
+        public List<Cause.DeclaredType> declaredTypes() {
+            return members.closure.declaredTypes();
+        }
     }
 
     private final RequestTable requests;
@@ -51,19 +63,28 @@ public final class EmitTable {
     /** By emit id, where {@link #arena} has its {@link EmitChange}, and the last message of each call with a change. */
     private final Long2LongOpenHashMap addresses = new Long2LongOpenHashMap();
 
+    /**
+     * The original effects that are paired although their emit id is revoked, by {@link Cause#deriveKeptId}, with the
+     * order of each one's emit.
+     */
+    private final Map<Long, StepOrder> partnerOrders = new HashMap<>();
+
+    private final TraceJob job;
     private final ByteArena arena;
     private final ByteWriter buffer = new ByteWriter();
 
     EmitTable(ReplayContext context, RequestTable requests) {
         this.requests = requests;
         earlier = context.earlier;
+        job = context.job.trace();
         arena = new ByteArena(context.allocator);
         earlierRepairs = context.earlier.listNewestFirst().reversed().stream()
                 .map(EarlierRepair::new)
                 .toList();
     }
 
-    public void applyUpdate(EngineMessage.EmitChanged update) {
+    /** Passes each id to {@code onChanged} whose {@link #findClosureCause} may have changed. */
+    public void applyUpdate(EngineMessage.EmitChanged update, LongConsumer onChanged) {
         long address = addresses.get(update.emitId());
         List<EngineMessage.EmitChanged> calls = new ArrayList<>(1);
         if (address != ByteArena.NONE) {
@@ -71,34 +92,59 @@ public final class EmitTable {
             reader.seek(1);
             calls.addAll(CALLS_CODEC.read(reader));
         }
+        findPartners(mergeCalls(calls)).keySet().forEach(keptId -> {
+            if (partnerOrders.remove(keptId) != null) {
+                onChanged.accept(keptId);
+            }
+        });
         calls.removeIf(other -> other.path().equals(update.path()));
         if (!update.orders().isEmpty()) {
             calls.add(update);
         }
+        Collection<EmitOrders> merged = mergeCalls(calls);
+        boolean wasRevoked = earlier.isRemoved(update.emitId());
+        EmitChange change = merged.stream()
+                .map(orders -> orders.computeChange(wasRevoked))
+                .max(Comparator.naturalOrder())
+                .orElse(EmitChange.NONE);
+        if (change == EmitChange.LOST || change == EmitChange.STILL_MISSING) {
+            findPartners(merged).forEach((keptId, order) -> {
+                partnerOrders.put(keptId, order);
+                onChanged.accept(keptId);
+            });
+        }
         buffer.clear();
-        buffer.writeByte(
-                computeChange(calls, earlier.isRemoved(update.emitId())).ordinal());
+        buffer.writeByte(change.ordinal());
         CALLS_CODEC.write(buffer, calls);
         addresses.put(update.emitId(), arena.replace(address, buffer.getArray(), buffer.size()));
+        onChanged.accept(update.emitId());
     }
 
-    /** Returns whether a consequence of {@code cause} must stop. */
-    public boolean isRevoked(Cause cause) {
-        boolean isPermanent = cause.kind() == Cause.Kind.COMPENSABLE;
-        long emitterId = cause.requestId();
+    /** Returns whether the command with {@code cause}, whose first step has {@code order}, must stop. */
+    public boolean isRevoked(Cause cause, StepOrder order) {
+        Revocations.State emitterState = Revocations.getEmitterState(cause, earlierRepairs);
+        Revocations.State emitState = Revocations.getEmitState(cause, earlierRepairs);
+        if (!job.followsCause(cause)
+                || emitterState == Revocations.State.COMPENSATED
+                || emitState == Revocations.State.COMPENSATED) {
+            return emitterState != Revocations.State.VALID || emitState != Revocations.State.VALID;
+        } else if (requests.findRemoval(cause.requestId()) != null
+                || (emitterState == Revocations.State.REVOKED && requests.isRemoved(cause.requestId()))) {
+            return true;
+        }
+        // An emit that follows the consequence may depend on it, and the pass would then never settle.
+        StepOrder partnerOrder = partnerOrders.get(Cause.deriveKeptId(cause.effectId()));
         EmitChange change = getChange(cause.emitId());
-        return change == EmitChange.LOST
-                || requests.findRemoval(emitterId) != null
-                || ((isPermanent || requests.isRemoved(emitterId)) && isRevokedEarlier(cause, emitterId))
-                || ((isPermanent || change != EmitChange.REGAINED) && isRevokedEarlier(cause, cause.emitId()));
-    }
-
-    private boolean isRevokedEarlier(Cause cause, long id) {
-        return Revocations.isRevoked(cause, id, earlierRepairs);
+        return (partnerOrder == null || !partnerOrder.isBefore(order))
+                && (change == EmitChange.LOST
+                        || (emitState == Revocations.State.REVOKED && change != EmitChange.REGAINED));
     }
 
     /** Returns the entry that this repair's closure has for {@code emitId}, or {@link Closure#NO_CAUSE}. */
     long findClosureCause(long emitId) {
+        if (partnerOrders.containsKey(emitId)) {
+            return MemberBatch.RESTORED;
+        }
         return switch (getChange(emitId)) {
             case LOST -> MemberBatch.UNSENT;
             case REGAINED -> MemberBatch.RESTORED;
@@ -111,21 +157,35 @@ public final class EmitTable {
         return address == ByteArena.NONE ? EmitChange.NONE : CHANGES[arena.getBytes(address)[0]];
     }
 
-    private static EmitChange computeChange(List<EngineMessage.EmitChanged> calls, boolean wasRevoked) {
-        // One call may make the emit that another loses, as in the pairing.
+    /** Returns an element for each delay. One call may make the emit that another loses, as in the pairing. */
+    private static Collection<EmitOrders> mergeCalls(List<EngineMessage.EmitChanged> calls) {
         Map<Long, EmitOrders> ordersByDelay = HashMap.newHashMap(1);
         for (EngineMessage.EmitChanged call : calls) {
             call.orders().forEach(orders -> ordersByDelay.merge(orders.delayMillis(), orders, EmitOrders::merge));
         }
-        EmitChange strongest = EmitChange.NONE;
-        for (EmitOrders orders : ordersByDelay.values()) {
-            EmitChange change = orders.computeChange(wasRevoked);
-            strongest = change.compareTo(strongest) > 0 ? change : strongest;
+        return ordersByDelay.values();
+    }
+
+    /** Repeats the first round of the pairing, in which the oldest effects get the emits. See {@link #partnerOrders}. */
+    private static Map<Long, StepOrder> findPartners(Collection<EmitOrders> merged) {
+        Map<Long, StepOrder> partners = new HashMap<>();
+        Set<Long> unpairedIds = new HashSet<>();
+        for (EmitOrders orders : merged) {
+            for (int index = 0; index < orders.effectIds().size(); index++) {
+                long keptId = Cause.deriveKeptId(orders.effectIds().get(index));
+                if (index < orders.corrected().size() && !orders.isRemoved()) {
+                    partners.put(keptId, orders.corrected().get(index));
+                } else {
+                    unpairedIds.add(keptId);
+                }
+            }
         }
-        return strongest;
+        // An effect that a release has replaced occurs a second time, without an emit.
+        partners.keySet().removeAll(unpairedIds);
+        return partners;
     }
 
     long getAllocatedBytes() {
-        return (long) addresses.size() * BYTES_PER_EMIT + arena.getAllocatedBytes();
+        return ((long) addresses.size() + partnerOrders.size()) * BYTES_PER_EMIT + arena.getAllocatedBytes();
     }
 }

@@ -212,7 +212,8 @@ public final class Original {
             return StopReason.STILL_RUNNING;
         } else if (last.outcome() != null
                 && last.outcome() != Outcome.OK
-                && last.request().parentId() == Ids.NONE) {
+                && (last.request().parentId() == Ids.NONE || last.request().isReconcilerDescendant())) {
+            // A client may have repeated the one, and a person may have booked the other.
             return StopReason.REQUEST_FAILED;
         } else if (hasWithheldEmit) {
             return StopReason.WITHHELD_EMIT;

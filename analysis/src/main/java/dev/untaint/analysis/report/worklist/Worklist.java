@@ -37,6 +37,9 @@ public final class Worklist {
     /** The category of such a row has the receiving service, and the handler as its type. */
     public static final String HELD_CHILD_STATUS = "held_child";
 
+    /** A command that an unchanged effect has caused is undone, or was refused. The category has its handler as its type. */
+    public static final String MISSING_CONSEQUENCE_STATUS = "missing_consequence";
+
     /** The repair itself lists all rows with these. */
     private static final List<String> REPAIR_STATUSES = Stream.of(
                     EffectStatus.IRREVERSIBLE,
@@ -57,7 +60,11 @@ public final class Worklist {
     public static final List<String> STATUSES = Stream.of(
                     REPAIR_STATUSES,
                     WITHHELD_STATUSES,
-                    List.of(UNDONE_STATUS, ReportRow.Pairing.RECONCILIATION_FAILED, HELD_CHILD_STATUS))
+                    List.of(
+                            UNDONE_STATUS,
+                            ReportRow.Pairing.RECONCILIATION_FAILED,
+                            HELD_CHILD_STATUS,
+                            MISSING_CONSEQUENCE_STATUS))
             .flatMap(List::stream)
             .toList();
 

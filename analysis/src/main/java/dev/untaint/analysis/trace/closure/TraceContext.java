@@ -67,7 +67,7 @@ public final class TraceContext implements RemovalLookup {
 
     /** Adds {@code requestId}, whose first step is at {@code offset} and has a member as {@code cause}. */
     public void addConsequence(long requestId, long offset, Cause cause, Candidates found) {
-        if (!job.frozen() && findRemovalEpoch(requestId, offset) == FoldState.SURVIVES) {
+        if (!job.frozen() && job.followsCause(cause) && findRemovalEpoch(requestId, offset) == FoldState.SURVIVES) {
             found.add(requestId, cause.requestId());
         }
     }

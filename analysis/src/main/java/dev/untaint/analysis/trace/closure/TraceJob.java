@@ -1,5 +1,6 @@
 package dev.untaint.analysis.trace.closure;
 
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.ContainmentScope;
@@ -30,7 +31,8 @@ public record TraceJob(
         boolean frozen,
         @Nullable ContainmentScope scope,
         boolean evaluatesOperations,
-        List<Pin> pins) {
+        List<Pin> pins,
+        List<Cause.DeclaredType> declaredTypes) {
     /** Creates a job without pins. */
     public TraceJob(
             Selector selector,
@@ -52,6 +54,7 @@ public record TraceJob(
                 frozen,
                 scope,
                 evaluatesOperations,
+                List.of(),
                 List.of());
     }
 
@@ -77,7 +80,13 @@ public record TraceJob(
                 frozen,
                 scope,
                 evaluatesOperations,
-                others);
+                others,
+                declaredTypes);
+    }
+
+    /** Returns whether the command with {@code cause} joins with its emitter. A containment follows every cause. */
+    public boolean followsCause(Cause cause) {
+        return scope != null || cause.resolveKind(declaredTypes) != Cause.Kind.RECONCILED;
     }
 
     public boolean marks(RequestInfo request) {

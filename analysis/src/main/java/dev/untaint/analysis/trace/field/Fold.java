@@ -9,6 +9,7 @@ import dev.untaint.analysis.trace.read.FieldName;
 import dev.untaint.analysis.trace.read.KeyScans;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.Value;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -303,6 +304,9 @@ public final class Fold {
 
     /** Returns true also if it sets {@link #unevaluated}. */
     private boolean observesDifference(EventBlock block, int start, int end, FoldState state) {
+        if (state.isOpaque() && block.getKind(start) != EventBlock.Kind.GET && isReconciler(block.getOffset(start))) {
+            return false;
+        }
         Op.DerivedRead read = context.job.evaluatesOperations() ? block.findDerivedRead(end - 1) : null;
         if (read == null) {
             return block.observesDifference(start, end, state, evaluator);
@@ -311,6 +315,12 @@ public final class Fold {
         return block.observesDifference(start, end - 1, state, evaluator)
                 || (block.observesDifference(end - 1, end, state, evaluator)
                         && changesDerivedRead(read, block.getOffset(start), end - 1, state));
+    }
+
+    /** A reconciler reads nothing. If its add does not apply to the clean value, staging refuses the repair. */
+    private boolean isReconciler(long offset) {
+        RecordView step = loader.reader.read(offset);
+        return step != null && step.decodeRequest().isReconciler();
     }
 
     private boolean changesDerivedRead(Op.DerivedRead read, long offset, int index, FoldState state) {

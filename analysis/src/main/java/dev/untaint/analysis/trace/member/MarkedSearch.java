@@ -7,12 +7,15 @@ import dev.untaint.analysis.trace.closure.Candidates;
 import dev.untaint.analysis.trace.closure.RetentionCheck;
 import dev.untaint.analysis.trace.closure.TraceContext;
 import dev.untaint.analysis.trace.closure.Workers;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.record.TraceId;
+import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.ContainmentScope;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.selector.Inclusion;
 import dev.untaint.model.selector.Match;
@@ -41,6 +44,7 @@ public final class MarkedSearch {
     private final TraceContext context;
     private final RetentionCheck retention;
     private final HistoryReader reader;
+    private final List<Closure> closures;
 
     /** The terms of the selector and of its inclusion, followed by {@link #undonePrincipalTerms}. */
     private final LongArrayList terms = new LongArrayList();
@@ -66,6 +70,12 @@ public final class MarkedSearch {
     private long nextOffset;
 
     public MarkedSearch(TraceContext context, RetentionCheck retention) {
+        this(context, retention, context.job.earlierClosures());
+    }
+
+    /** {@code closures} are those of all committed repairs, also if {@code context} ignores them. */
+    public MarkedSearch(TraceContext context, RetentionCheck retention, List<Closure> closures) {
+        this.closures = closures;
         this.context = context;
         this.retention = retention;
         this.reader = context.history.createReader();
@@ -92,6 +102,11 @@ public final class MarkedSearch {
         if (include != null) {
             addRequestTerms(include.requestIds(), 0);
             addTraceTerms(include.traceIds(), selector.defaultFromMillis());
+        }
+        if (context.job.scope() != null && !closures.isEmpty()) {
+            addTerms(
+                    new Lookup(Index.PRINCIPAL, selector.fromMillis()),
+                    LongStream.of(Terms.ofPrincipal(RequestInfo.RECONCILER_PRINCIPAL)));
         }
         termIndex = context.job.frozen() ? terms.size() : 0;
     }
@@ -146,6 +161,14 @@ public final class MarkedSearch {
      * step's cursor.
      */
     public boolean checkStep(int shardId, RecordView step, long offset) {
+        ContainmentScope scope = context.job.scope();
+        Cause cause = scope == null ? null : step.findCause();
+        if (scope != null
+                && cause != null
+                && cause.kind() == Cause.Kind.RECONCILED
+                && scope.marksReconciler(cause, closures)) {
+            mark(step.getRequestId(), RequestInfo.RECONCILER_PRINCIPAL, offset);
+        }
         // Children have their sender's principal.
         if (context.job.frozen() || !hasSelectedPrincipal(step)) {
             return false;

@@ -48,6 +48,12 @@ public final class WorklistBuilder {
     /** Lists the child requests that the repair of {@code epoch} holds or has held, and the rows of emits that are in no report. */
     public static final String HELD_PART = "worklist/held";
 
+    /** Lists the descendants of reconcilers that have failed in {@code epoch}. */
+    public static final String FAILED_CHILDREN_PART = "worklist/failed-children";
+
+    /** Lists the consequences that are missing after the repair of {@code epoch}, for a {@link ConsequenceJoin}. */
+    public static final String CONSEQUENCES_PART = "worklist/consequences";
+
     /** The recorded outcome of an abandoned effect. */
     public static final String EXECUTED_MEMBER = "executed";
 
@@ -90,6 +96,7 @@ public final class WorklistBuilder {
     private final Map<Long, Integer> epochsByRepairId;
     private final RowFile rows;
     private final Worklist worklist;
+    private final ConsequenceJoin consequences;
     private final ReportGaps gaps = new ReportGaps();
     private final ReportMemory.Allocation allocation;
 
@@ -112,6 +119,7 @@ public final class WorklistBuilder {
         epochsByRepairId = listDoneEpochs(sources.local());
         this.rows = rows;
         worklist = new Worklist(memory);
+        consequences = new ConsequenceJoin(subject.epoch(), memory.createAllocation());
         allocation = memory.createAllocation();
     }
 
@@ -135,6 +143,11 @@ public final class WorklistBuilder {
         }
         mergePart(HELD_PART).forEachRow(this::addHeldRow);
         mergePart(CHANGES_PART).forEachRow(this::addChange);
+        mergePart(FAILED_CHILDREN_PART).forEachRow(this::addRow);
+        if (consequences.hasEffects()) {
+            mergePart(CONSEQUENCES_PART).forEachRow(row -> consequences.joinRow(row, worklist, this::addRow));
+        }
+        consequences.close();
         // The repair has listed a released emit like any other effect.
         undoneRows.stream()
                 .filter(row -> !releasedIds.contains(WorklistSection.getEffectId(row)))
@@ -210,6 +223,7 @@ public final class WorklistBuilder {
         } else if (row.has(EVENT_MEMBER)) {
             RowEvent event = Json.MAPPER.treeToValue(row.path(EVENT_MEMBER), RowEvent.class);
             long effectId = WorklistSection.getEffectId(row);
+            consequences.addEvent(effectId, event);
             if (row.has(WITHHELD_MEMBER)) {
                 if (event.epoch() < subject.epoch()) {
                     releasedIds.add(effectId);
@@ -314,6 +328,10 @@ public final class WorklistBuilder {
     private boolean registerRow(ObjectNode row) {
         long effectId = WorklistSection.getEffectId(row);
         SignOff.Category category = WorklistSection.getCategory(row);
+        if (category.status().equals(Worklist.UNCHANGED_STATUS)
+                || category.status().equals(REPEATED_STATUS)) {
+            consequences.addUnchangedEffect(effectId);
+        }
         if (row.has(RowJson.OUTCOME_MEMBER)) {
             worklist.outcomes.addEffect(effectId);
         } else if (category.status().equals(Worklist.UNCHANGED_STATUS)) {

@@ -122,10 +122,10 @@ public final class HistoryJson {
         startLine("step", stored);
         json.writeStringProperty("request_id", Ids.formatRequestId(request.id()));
         json.writeStringProperty("parent_request_id", Json.formatRequestId(request.parentId()));
-        if (step.details().cause() != null) {
+        if (step.details().findConsequenceCause() != null) {
             json.writePOJOProperty(
                     RequestRows.CAUSE_MEMBER,
-                    RequestRows.describeCause(step.details().cause()));
+                    RequestRows.describeCause(step.details().findConsequenceCause()));
         }
         json.writeStringProperty("call_path", step.callPath());
         json.writeStringProperty("trace_id", Json.formatTraceId(request.traceId()));

@@ -49,10 +49,15 @@ final class WorklistParts {
 
     private final AdminServices services;
     private final HeldChildRows heldChildren;
+    private final MissedCommandRows missedCommands;
 
     WorklistParts(AdminServices services) {
         this.services = services;
         heldChildren = new HeldChildRows(services);
+        missedCommands = new MissedCommandRows(
+                services,
+                (firstEpoch, lastEpoch, action) ->
+                        forEachRecord(firstEpoch, lastEpoch, (shard, record, _) -> action.accept(shard, record)));
     }
 
     void register(RoutesConfig routes) {
@@ -91,6 +96,19 @@ final class WorklistParts {
                         (shard, record, _) -> streamHeldRows(shard, record).forEach(row -> Json.writeLine(json, row)));
             };
         }));
+        routes.get(
+                getPath(WorklistBuilder.FAILED_CHILDREN_PART),
+                services.routing().asGroupList(context -> {
+                    int epoch = getEpoch(context);
+                    return json -> missedCommands.forEachFailedChild(epoch, row -> Json.writeLine(json, row));
+                }));
+        routes.get(
+                getPath(WorklistBuilder.CONSEQUENCES_PART), services.routing().asGroupList(context -> {
+                    int epoch = getEpoch(context);
+                    int lastEpoch = getLastEpoch(context);
+                    return json ->
+                            missedCommands.forEachConsequence(epoch, lastEpoch, row -> Json.writeLine(json, row));
+                }));
         routes.get(getPath(WorklistBuilder.EXPIRED_PART), services.routing().asGroupList(context -> {
             int epoch = getEpoch(context);
             return json -> {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commands that name an effect as their cause. Such a <b>consequence</b> must stop unless the pass has made the
- * effect's emit before it. It may also stop if that emit has moved to a later step, if its request has had several such
- * emits, or if it has a compensator and an earlier corrected history has lacked it.
+ * effect's emit before it. It may also stop if its request has had several such emits, or if it has a compensator and an
+ * earlier corrected history has lacked it. It may precede an emit that an earlier repair has moved to a later step.
  */
 final class Causes {
     /** An effect, as the request that has emitted it knows it. */
@@ -36,6 +36,7 @@ final class Causes {
 
     private final Set<RepairResult.Emit> repeatedEmits = new HashSet<>();
     private final Set<EffectName> onceLostEffects = new HashSet<>();
+    private final Set<EffectName> movedEffects = new HashSet<>();
     private final Set<Long> replacedEffectIds = new HashSet<>();
 
     /** The emits that one pass has made so far, of the requests with consequences. */
@@ -59,7 +60,8 @@ final class Causes {
         boolean stopsRequest(long requestId, RepairClaim claim, RemovedRequests removed) {
             EffectName name = causesByRequest.get(requestId);
             if (name == null || lacksEmit(name)) {
-                return name != null;
+                return name != null
+                        && (!movedEffects.contains(name) || claim.removedIds().contains(requestId));
             }
             RepairClaim.Stop stop = claim.stops().get(requestId);
             return claim.kind() != RepairClaim.Kind.REMOVE
@@ -79,7 +81,7 @@ final class Causes {
         private boolean mayRevoke(EffectName name, Application application) {
             Source source = sources.get(name);
             return source == null
-                    || !hasTimelyEmit(source)
+                    || !firstOrders.containsKey(source.emit)
                     || repeatedEmits.contains(removeDelay(source.emit))
                     || replacedEffectIds.contains(name.effectId)
                     || (onceLostEffects.contains(name)
@@ -94,8 +96,12 @@ final class Causes {
         /** Ends the repair of {@code epoch}, whose corrected history has these emits. */
         void commit(int epoch, Application application) {
             sources.forEach((name, source) -> {
+                movedEffects.remove(name);
                 if (!hasTimelyEmit(source)) {
                     onceLostEffects.add(name);
+                    if (!lacksEmit(name)) {
+                        movedEffects.add(name);
+                    }
                 }
                 if (mayRevoke(name, application)) {
                     revocations.put(new Revocation(name, epoch), lacksEmit(name));

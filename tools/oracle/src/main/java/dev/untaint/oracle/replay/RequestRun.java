@@ -1,5 +1,6 @@
 package dev.untaint.oracle.replay;
 
+import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Value;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -99,7 +100,8 @@ final class RequestRun {
             return causes;
         } else if (original.reply == null) {
             causes.add(StopCause.UNFINISHED);
-        } else if (original.reply.status() != Reply.Status.OK && !request.isChild()) {
+        } else if (original.reply.status() != Reply.Status.OK
+                && (!request.isChild() || request.principal().equals(Step.RECONCILER_PRINCIPAL))) {
             causes.add(StopCause.FAILED);
         }
         for (CallTrace call : original.listTree()) {

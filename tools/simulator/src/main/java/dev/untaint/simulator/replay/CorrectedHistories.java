@@ -151,8 +151,8 @@ public final class CorrectedHistories {
                 .forEach(cause -> oracle.addEmitter(cause.requestId()));
         for (DurableRecord durable : state.getRecords()) {
             if (durable.record() instanceof StreamRecord.Step step
-                    && step.details().cause() != null) {
-                Cause cause = step.details().cause();
+                    && step.details().findConsequenceCause() != null) {
+                Cause cause = step.details().findConsequenceCause();
                 oracle.addCause(step.request().id(), cause.requestId(), cause.effectId());
             }
         }

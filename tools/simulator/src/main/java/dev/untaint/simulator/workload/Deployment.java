@@ -10,6 +10,8 @@ public final class Deployment {
 
     private List<String> pinnedFields = List.of();
 
+    private List<String> reconciledTypes = List.of(EffectType.TRANSFER.name());
+    private List<String> compensatedTypes = List.of(EffectType.RESERVATION.name());
     private boolean keepsFirstVersion;
     private boolean allowsReplay = true;
 
@@ -46,6 +48,24 @@ public final class Deployment {
 
     public boolean isReplayable(String handler) {
         return allowsReplay && handler.equals(Program.COMMAND_HANDLER);
+    }
+
+    public List<String> getReconciledTypes() {
+        return reconciledTypes;
+    }
+
+    public List<String> getCompensatedTypes() {
+        return compensatedTypes;
+    }
+
+    /** Deploys a reconciler for {@code type} only. The oracles do not follow that. */
+    public void setReconciledType(EffectType type) {
+        reconciledTypes = List.of(type.name());
+    }
+
+    /** Like {@link #setReconciledType}, for the compensator. */
+    public void setCompensatedType(EffectType type) {
+        compensatedTypes = List.of(type.name());
     }
 
     public List<String> getPinnedFields() {

@@ -65,7 +65,9 @@ public record ProgramService(
     public CodeDigests getDigests() {
         return new CodeDigests(
                 !process.isOutdated() && deployment.isReplayable(Program.COMMAND_HANDLER) ? 1 : 0,
-                2L * deployment.getVersion() + (process.isOutdated() ? 1 : 0));
+                2L * deployment.getVersion() + (process.isOutdated() ? 1 : 0),
+                List.copyOf(getReconciledTypes()),
+                deployment.getCompensatedTypes());
     }
 
     @Override
@@ -91,7 +93,7 @@ public record ProgramService(
 
     @Override
     public Set<String> getReconciledTypes() {
-        return process.isOutdated() ? Set.of() : Set.of(EffectType.TRANSFER.name());
+        return process.isOutdated() ? Set.of() : Set.copyOf(deployment.getReconciledTypes());
     }
 
     @Override
@@ -133,7 +135,7 @@ public record ProgramService(
 
     @Override
     public boolean hasCompensator(String type) {
-        return EffectType.valueOf(type) == EffectType.RESERVATION;
+        return deployment.getCompensatedTypes().contains(type);
     }
 
     @Override

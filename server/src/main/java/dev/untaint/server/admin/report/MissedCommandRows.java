@@ -1,0 +1,86 @@
+package dev.untaint.server.admin.report;
+
+import dev.untaint.analysis.report.block.ReportRow;
+import dev.untaint.analysis.report.worklist.MissingConsequences;
+import dev.untaint.analysis.report.worklist.Worklist;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.Closure;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.server.admin.cache.ConsequenceJoin;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.routing.AdminServices;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A group's worklist rows for the commands that have not made their booking. */
+record MissedCommandRows(AdminServices services, RecordSource records) {
+    /** Visits the records of the repairs in a range of epochs, also those that have expired. */
+    interface RecordSource {
+        void forEachRecord(int firstEpoch, int lastEpoch, BiConsumer<ShardInfo, StreamRecord> action);
+    }
+
+    /** Passes on the descendants of reconcilers that have failed in {@code epoch}. */
+    void forEachFailedChild(int epoch, Consumer<ObjectNode> sink) {
+        records.forEachRecord(epoch, epoch, (shard, record) -> {
+            if (record instanceof StreamRecord.ReconcilerChildFailed failed) {
+                sink.accept(createRow(
+                                Ids.formatRequestId(failed.requestId()),
+                                shard.service(),
+                                failed.key(),
+                                failed.handler(),
+                                failed.input())
+                        .put("request_id", Ids.formatRequestId(failed.requestId()))
+                        .put("status", ReportRow.Pairing.RECONCILIATION_FAILED)
+                        .put("error", failed.error()));
+            }
+        });
+    }
+
+    /** Passes on the consequences that are missing after the repair of {@code epoch}. */
+    void forEachConsequence(int epoch, int lastEpoch, Consumer<ObjectNode> sink) {
+        List<Closure> closures = services.openHistory().getClosures().stream()
+                .filter(closure -> closure.epoch() <= lastEpoch)
+                .toList();
+        new MissingConsequences(
+                        services.local().readGroup(LogGroup::getHistory), services.getTopology(), closures, epoch)
+                .visitAll(action -> forEachRefusal(lastEpoch, action), (message, isRestored) -> {
+                    ObjectNode row = createRow(
+                                    Ids.formatEffectId(message.deriveRowId()),
+                                    message.service(),
+                                    message.key(),
+                                    message.handler(),
+                                    message.input())
+                            .put("request_id", Json.formatRequestId(message.requestId()))
+                            .put("status", Worklist.MISSING_CONSEQUENCE_STATUS)
+                            .put(ConsequenceJoin.CAUSE_MEMBER, Ids.formatEffectId(message.effectId()));
+                    sink.accept(isRestored ? row.put(ConsequenceJoin.RESTORED_MEMBER, true) : row);
+                });
+    }
+
+    private void forEachRefusal(int lastEpoch, Consumer<MissingConsequences.Message> action) {
+        records.forEachRecord(1, lastEpoch, (shard, record) -> {
+            if (record instanceof StreamRecord.ConsequenceRefused refused) {
+                action.accept(new MissingConsequences.Message(
+                        refused.effectId(),
+                        Ids.NONE,
+                        shard.service(),
+                        refused.key(),
+                        refused.handler(),
+                        refused.input()));
+            }
+        });
+    }
+
+    private static ObjectNode createRow(String id, String service, String key, String handler, byte[] input) {
+        return Json.createObject()
+                .put("effect_id", id)
+                .put("service", service)
+                .put("key", key)
+                .put("type", handler)
+                .set("payload", Json.parseDocument(input));
+    }
+}

@@ -1,0 +1,198 @@
+package dev.untaint.testkit;
+
+import static dev.untaint.api.HandlerOption.PUBLIC;
+import static dev.untaint.api.HandlerOption.RESUBMITTABLE;
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
+import dev.untaint.api.Field;
+import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.Operation;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.Service;
+import dev.untaint.api.ValueType;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairRequest;
+import dev.untaint.client.Selector;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A booking that a reconciler or a consumer should have made is either there, or has an open row. */
+@Timeout(120)
+class MissedBookingTest {
+    private static final Field<Long> RATE = Field.int64("rate");
+    private static final Field<Long> BALANCE = Field.int64("balance");
+    private static final Operation<Long, Long> MULTIPLY = new Operation<>(
+            "multiply",
+            ValueType.INT64,
+            ValueType.INT64,
+            (current, factor) -> requireNonNullElse(current, 0L) * factor);
+    private static final CommandRef<Long, Void> SET_RATE = CommandRef.of("bank", "set_rate", Long.class);
+    private static final CommandRef<Void, Void> ADD_INTEREST = CommandRef.of("bank", "add_interest", Void.class);
+    private static final CommandRef<Void, Void> PAY = CommandRef.of("bank", "pay", Void.class);
+    private static final CommandRef<Void, Void> PUBLISH = CommandRef.of("bank", "publish", Void.class);
+    private static final CommandRef<Long, Void> BOOK = CommandRef.of("bank", "book", Long.class);
+    private static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("bank", "get_balance", Long.class);
+    private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
+    private static final EffectType<Long> MESSAGE = new EffectType<>("message", Long.class);
+
+    private final BlockingQueue<String> tokens = new LinkedBlockingQueue<>();
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalOfAnOperationKeepsALaterReconciler(boolean isReplayed) throws InterruptedException {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            cluster.call("accomplice", ADD_INTEREST, "ada", null);
+            forgeRate(cluster, "ada", PAY);
+            Selector selector = Selector.ofPrincipal("attacker");
+            runRepair(cluster, isReplayed ? RepairRequest.replay(selector) : RepairRequest.remove(selector));
+
+            runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("accomplice")));
+
+            assertThat(cluster.call("ada", GET_BALANCE, "ada", null)).isEqualTo(isReplayed ? -19 : -99);
+        }
+    }
+
+    @Test
+    void failedChildOfAReconcilerIsListed() throws InterruptedException {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            forgeRate(cluster, "sending", PAY);
+
+            String id = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
+
+            assertThat(listOpenRows(cluster, id))
+                    .containsExactlyInAnyOrder("changed payout 99", "reconciliation_failed book -19");
+        }
+    }
+
+    @Test
+    void revertListsAConsequenceThatWasRefused() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            forgeRate(cluster, "ada", PUBLISH);
+            String token = tokens.take();
+            String removalId = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("attacker")));
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(consumeMessage(cluster, token)).isEqualTo(409);
+            }
+            assertThat(listOpenRows(cluster, removalId)).containsExactly("irreversible message 99");
+
+            String revertId = runRepair(cluster, RepairRequest.revert(removalId));
+
+            assertThat(listOpenRows(cluster, revertId)).containsExactly("missing_consequence book 99");
+        }
+    }
+
+    @Test
+    void replayListsAnUndoneConsequenceOfAnUnchangedEffectUntilItIsRestored() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            cluster.call("admin", SET_RATE, "ada", 99L);
+            cluster.call("attacker", PUBLISH, "ada", null);
+            consumeMessage(cluster, tokens.take());
+            cluster.call("attacker", SET_RATE, "ada", 0L);
+            cluster.call("scheduler", PUBLISH, "ada", null);
+
+            // The scheduler's request now makes the emit that the attacker's had made.
+            String replayId = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
+            assertThat(listOpenRows(cluster, replayId)).containsExactly("missing_consequence book 99");
+
+            String revertId = runRepair(cluster, RepairRequest.revert(replayId));
+
+            assertThat(cluster.call("ada", GET_BALANCE, "seller", null)).isEqualTo(99);
+            assertThat(listOpenRows(cluster, replayId)).isEmpty();
+            assertThat(listOpenRows(cluster, revertId)).isEmpty();
+        }
+    }
+
+    private static void forgeRate(TestCluster cluster, String key, CommandRef<Void, Void> command)
+            throws InterruptedException {
+        cluster.call("attacker", SET_RATE, key, 99L);
+        cluster.call("scheduler", command, key, null);
+        cluster.awaitQuiescence();
+    }
+
+    /** Returns the status of the response. */
+    private static int consumeMessage(TestCluster cluster, String token) throws Exception {
+        URI url = cluster.getClusterFile().getServiceNode("bank-0").httpUrl().resolve("/v1/bank/seller/book");
+        HttpRequest request = HttpRequest.newBuilder(url)
+                .headers("Untaint-Principal", "consumer", "Untaint-Cause", token)
+                .POST(HttpRequest.BodyPublishers.ofString("99"))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
+    }
+
+    private static String runRepair(TestCluster cluster, RepairRequest request) throws InterruptedException {
+        String id = cluster.repair(request).getId();
+        cluster.getAdminClient().awaitSweep(id);
+        cluster.awaitQuiescence();
+        return id;
+    }
+
+    private static List<String> listOpenRows(TestCluster cluster, String id) throws InterruptedException {
+        return cluster.getAdminClient().getList(AdminClient.getRepairPath(id) + "/worklist").stream()
+                .filter(row -> row.path("open").asBoolean())
+                .map(row ->
+                        row.path("status").asString() + " " + row.path("type").asString() + " " + row.path("payload"))
+                .toList();
+    }
+
+    private Service createService() {
+        return Service.named("bank")
+                .operation(MULTIPLY)
+                .voidCommand(SET_RATE, (context, rate) -> context.set(RATE, rate), PUBLIC)
+                .voidCommand(ADD_INTEREST, (context, _) -> context.apply(BALANCE, MULTIPLY, 2L), PUBLIC)
+                .voidCommand(
+                        PAY,
+                        (context, _) -> context.emit(PAYOUT, context.getOrDefault(RATE, 80L)),
+                        PUBLIC,
+                        RESUBMITTABLE)
+                .voidCommand(
+                        PUBLISH,
+                        (context, _) -> {
+                            long cents = context.getOrDefault(RATE, 80L);
+                            if (cents > 0) {
+                                context.emit(MESSAGE, cents);
+                            }
+                        },
+                        PUBLIC,
+                        RESUBMITTABLE)
+                .voidCommand(
+                        BOOK,
+                        (context, cents) -> {
+                            if (cents < 0) {
+                                throw new HandlerFailedException("insufficient funds");
+                            }
+                            context.add(BALANCE, cents);
+                        },
+                        PUBLIC)
+                .query(GET_BALANCE, context -> context.getOrDefault(BALANCE, 0L), PUBLIC)
+                .causalEffect(MESSAGE, (_, _, cause) -> tokens.add(cause))
+                .effect(PAYOUT, (_, _) -> {})
+                .reconciler(PAYOUT, (context, before, after) -> {
+                    long cents = requireNonNullElse(after, 0L) - requireNonNullElse(before, 0L);
+                    if (context.key().equals("sending")) {
+                        context.send(BOOK, context.key(), cents);
+                    } else {
+                        context.add(BALANCE, cents);
+                    }
+                })
+                .build();
+    }
+}
