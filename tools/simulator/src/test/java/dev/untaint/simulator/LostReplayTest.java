@@ -19,6 +19,7 @@ import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.environment.EventQueue;
@@ -255,6 +256,51 @@ class LostReplayTest {
         scenario.releaseHeldWork();
 
         assertThat(scenario.listDeliveredPayloads()).as("the payments").containsExactly("80");
+    }
+
+    @Test
+    @ExpectedFailure(message = "has run twice")
+    void replayCorrectsBothCallsOfAChildThatRanAgain() {
+        Scenario scenario = repeatChildAfterLoss();
+
+        assertThat(replayForgery(scenario)).isInstanceOf(Repair.Done.class);
+        assertThat(scenario.readField(A)).isIn(Value.ABSENT, new Value.Int(0));
+    }
+
+    @Test
+    void replayNeverCorrectsOnlyOneCallOfAChildThatRanAgain() {
+        Scenario scenario = repeatChildAfterLoss();
+
+        assertThat(replayForgery(scenario)).isInstanceOf(Repair.Cancelled.class);
+        scenario.runRepair(RepairKind.REMOVE, FORGER);
+        assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
+    }
+
+    /** The child's group loses its run, so the other group has its call twice. */
+    private static Scenario repeatChildAfterLoss() {
+        var scenario = new Scenario();
+        scenario.runCommand(FORGER, A, new Instruction.Add("rate", 1_000));
+        Instruction credit = call(Program.createCommand(A, new Instruction.Get("rate"), ADD_REGISTER));
+        scenario.runCommand(USER, B, new Instruction.Send(Program.createCommand(B, credit), 2_000));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runFor(10_000);
+        scenario.restoreAndAcceptLoss(backup);
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(2_000));
+        return scenario;
+    }
+
+    private static Repair.State replayForgery(Scenario scenario) {
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(
+                        RepairKind.REPLAY,
+                        now -> new Selector(FORGER, 0, now, null, null),
+                        0,
+                        List.of(),
+                        true,
+                        _ -> {});
+        scenario.runFor(20_000);
+        return listStatuses(scenario).getFirst().repair().state();
     }
 
     static IntStream listSeeds() {

@@ -129,12 +129,29 @@ public final class CallStore {
         CallState call = findCall(address);
         if (call == null && (record.isStandalone() || (details.stepIndex() == 0 && details.callOutcome() != null))) {
             call = loadCall(address, List.of(record), record.order.epoch(), null);
+        } else if (call != null && details.stepIndex() == 0 && call.timestamp != record.order.timestamp()) {
+            requireSingleExecution(call, record);
         }
         call = call != null ? call : loadCall(address, record.order.epoch(), null);
         if (call == null) {
             throw ReplayRefusedException.createForExpiredRecord(scope.context);
         }
         return call;
+    }
+
+    /** After an accepted loss of its caller's log, a call can run twice under one address, which holds only one. */
+    private void requireSingleExecution(CallState call, LoadedRecord firstStep) {
+        List<LoadedRecord> records = getData(call).original.records;
+        if (!firstStep.isStandalone()
+                && !firstStep.isAbortedAttempt()
+                && !records.isEmpty()
+                && !records.getFirst().isAbortedAttempt()
+                && Original.getStepIndex(records.getFirst()) == 0
+                && records.getFirst().offset != firstStep.offset) {
+            throw new ReplayRefusedException(
+                    "call '" + call.path + "' of request " + Ids.formatRequestId(call.requestId)
+                            + " has run twice, as after an accepted loss; use the mode `remove`");
+        }
     }
 
     private @Nullable CallState loadCall(
