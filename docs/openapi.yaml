@@ -1686,6 +1686,7 @@ components:
         allow_moved_requests: {type: boolean}
         allow_history_gaps: {type: boolean}
         allow_legacy_operations: {type: boolean}
+        allow_other_code: {type: boolean}
         release_held: {type: boolean, description: 'Releases all effects and child requests that the repair holds, at its cutover.'}
 
     CancelRequest:

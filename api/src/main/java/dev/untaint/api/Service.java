@@ -265,10 +265,11 @@ public final class Service {
         }
 
         /**
-         * Keeps the handlers of an earlier deployment for replays. A call that ran under {@code earlier}'s {@link
+         * Keeps the handlers of an earlier deployment for replays. A call at the time of {@code earlier}'s {@link
          * #version} is replayed with its handler. Live calls never use it. Register the oldest version first.
          *
-         * <p>{@code earlier} needs only the handlers that have changed since. Its other definitions are not used: its
+         * <p>{@code earlier} needs only the handlers that the next version has changed, if that is registered too. A
+         * replay of a version that is not registered needs a confirmation. Its other definitions are not used: its
          * handlers have the operations and effect types of this service.
          */
         public Builder earlierVersion(Service earlier) {

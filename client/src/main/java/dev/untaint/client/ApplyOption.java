@@ -12,6 +12,8 @@ public enum ApplyOption {
     ALLOW_HISTORY_GAPS,
     /** Operations on JSON that a release before canonical JSON has recorded may be repeated. */
     ALLOW_LEGACY_OPERATIONS,
+    /** Calls may run again with another version of their handler than that of their time. */
+    ALLOW_OTHER_CODE,
     /** Releases all effects and child requests that the repair holds. */
     RELEASE_HELD
 }

@@ -180,6 +180,16 @@ final class Ingress {
             HandlerInfo handler,
             Consumer<IngressResponse> onResponse,
             @Nullable Forwarded forwarded) {
+        if (!handler.exposed()) {
+            String reason = request.describeUnknownHandler(context.info.service());
+            onResponse.accept(
+                    mayHaveRun(request)
+                            ? IngressResponse.createFailure(
+                                    Outcome.OUTCOME_UNKNOWN,
+                                    reason + ", but another version may have run the command with this Idempotency-Key")
+                            : IngressResponse.createFailure(Outcome.INVALID_REQUEST, reason));
+            return;
+        }
         String saturation = handler.query() ? null : session.findSaturation();
         ConcurrencyLimiter limiter = limiters.computeIfAbsent(request.handler(), _ -> new ConcurrencyLimiter());
         limiter.tolerateBacklog(session.calls.holds.getRecoveryEndMillis());
@@ -211,11 +221,15 @@ final class Ingress {
 
     private void refuse(IngressRequest request, Consumer<IngressResponse> onResponse, String reason) {
         context.count(Counter.REQUESTS_OVERLOADED);
-        boolean mayHaveRun = request.idempotencyKey() != null
+        onResponse.accept(IngressResponse.createFailure(
+                mayHaveRun(request) ? Outcome.OUTCOME_UNKNOWN : Outcome.OVERLOADED,
+                context.info.getName() + " has " + reason));
+    }
+
+    private boolean mayHaveRun(IngressRequest request) {
+        return request.idempotencyKey() != null
                 && request.isKeyedCommand(context.code)
                 && session.calls.resumption.mayHaveStarted(
                         request.idempotencyKey(), request.principal(), request.key(), request.handler());
-        onResponse.accept(IngressResponse.createFailure(
-                mayHaveRun ? Outcome.OUTCOME_UNKNOWN : Outcome.OVERLOADED, context.info.getName() + " has " + reason));
     }
 }

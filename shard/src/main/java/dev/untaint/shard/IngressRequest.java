@@ -29,6 +29,8 @@ public record IngressRequest(
         long inputDigest,
         boolean resent,
         @Nullable Cause cause) {
+    private static final HandlerInfo UNKNOWN_HANDLER = new HandlerInfo(false, false, false);
+
     public IngressRequest(
             String key,
             String handler,
@@ -43,7 +45,10 @@ public record IngressRequest(
         this(key, handler, principal, traceId, input, null);
     }
 
-    /** Returns the handler. Throws {@link StepException} if that is not public, or the request exceeds a limit. */
+    /**
+     * Returns the handler. Throws {@link StepException} if that is not public, or the request exceeds a limit. With an
+     * idempotency key it returns {@link #UNKNOWN_HANDLER} instead, since another version may have run the command.
+     */
     public HandlerInfo validate(String service, ServiceCode code, Limits limits) {
         limits.checkName("key", key);
         limits.checkName("handler name", handler);
@@ -55,12 +60,20 @@ public record IngressRequest(
         if (idempotencyKey != null) {
             checkIdempotencyKey(idempotencyKey, limits);
         }
-        HandlerInfo info = code.findHandler(handler);
-        if (info == null || !info.exposed()) {
-            throw new StepException(
-                    Outcome.INVALID_REQUEST, "service " + service + " has no public handler " + handler);
+        HandlerInfo info = findPublicHandler(code);
+        if (!info.exposed() && idempotencyKey == null) {
+            throw new StepException(Outcome.INVALID_REQUEST, describeUnknownHandler(service));
         }
         return info;
+    }
+
+    private HandlerInfo findPublicHandler(ServiceCode code) {
+        HandlerInfo info = code.findHandler(handler);
+        return info != null && info.exposed() ? info : UNKNOWN_HANDLER;
+    }
+
+    String describeUnknownHandler(String service) {
+        return "service " + service + " has no public handler " + handler;
     }
 
     /** HTTP servers decode a header as ISO 8859-1, so each character of such a key stands for one byte. */
@@ -85,8 +98,7 @@ public record IngressRequest(
     }
 
     public boolean isKeyedCommand(ServiceCode code) {
-        HandlerInfo info = idempotencyKey == null ? null : code.findHandler(handler);
-        return info != null && !info.query();
+        return idempotencyKey != null && !findPublicHandler(code).query();
     }
 
     /**

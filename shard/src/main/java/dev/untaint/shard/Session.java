@@ -78,7 +78,7 @@ final class Session extends SessionScope {
                 context.options.limits(),
                 target -> OutgoingCalls.findOwnerEvenIfRetired(
                         context, target.service(), target.key(), target.handler(), target.input()),
-                calls::getCodeVersionAt);
+                calls.codeVersions::getHistory);
         tasks = new TaskRunner(this, context, executor::execute);
     }
 
@@ -105,6 +105,7 @@ final class Session extends SessionScope {
     }
 
     void onLayoutChanged() {
+        calls.codeVersions.onLayoutChanged();
         outbox.rerouteEntries();
         repair.heldChildren.onLayoutChanged();
         repair.pairings.heldEmits.onLayoutChanged();
@@ -124,6 +125,10 @@ final class Session extends SessionScope {
 
     private void finishRecovery(RecoveredState state) {
         clock.restore(state);
+        calls.codeVersions.recordVersion(state, () -> execute(() -> startWork(state)));
+    }
+
+    private void startWork(RecoveredState state) {
         calls.restore(state);
         recovered = true;
         repair.restore(state);

@@ -108,8 +108,8 @@ class StepDetailsTest extends ShardFixture {
             submit("k", "increment");
         }
 
-        List<StreamRecord.CodeDeployed> deployments = group.getRecords(StreamRecord.CodeDeployed.class);
-        assertThat(deployments).extracting(StreamRecord.CodeDeployed::version).containsExactly("a", "b");
+        List<StreamRecord.CodeStarted> deployments = group.getRecords(StreamRecord.CodeStarted.class);
+        assertThat(deployments).extracting(StreamRecord.CodeStarted::version).containsExactly("a", "b");
         assertThat(deployments.getLast().timestamp())
                 .isStrictlyBetween(
                         getSteps().get(1).timestamp(), getSteps().get(2).timestamp());

@@ -1,5 +1,8 @@
 package dev.untaint.testkit;
 
+import dev.untaint.client.RepairRequest;
+import dev.untaint.client.ApplyOption;
+import dev.untaint.client.ApplyBound;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.CallResponse;
 import dev.untaint.client.RepairStatus;
@@ -37,6 +40,17 @@ record ScriptCluster(TestCluster cluster) implements AutoCloseable {
                 .requireSuccess()
                 .body();
         return JsonMapper.shared().readerForMapOf(Object.class).readValue(body.at("/results/0"));
+    }
+
+    /** Runs a replay of stored data, whose versions of the application are not registered. */
+    RepairStatus repairWithOtherCode(RepairRequest request) throws InterruptedException {
+        return applyWithOtherCode(cluster.plan(request).getId());
+    }
+
+    RepairStatus applyWithOtherCode(String repairId) throws InterruptedException {
+        AdminClient admin = cluster.getAdminClient();
+        admin.applyRepair(repairId, ApplyBound.NONE, ApplyOption.ALLOW_OTHER_CODE);
+        return admin.awaitSweep(repairId);
     }
 
     List<JsonNode> getList(RepairStatus repair, String name) throws InterruptedException {

@@ -70,7 +70,7 @@ class StoredDataTest {
         try (ScriptCluster script = startCluster(Map.of())) {
             script.runCommand("carol", key, Op.get("rate"), Op.call(key, Op.add("total", 20)));
 
-            RepairStatus replay = script.cluster().repair(RepairRequest.replay(Selector.ofPrincipal(attacker)));
+            RepairStatus replay = script.repairWithOtherCode(RepairRequest.replay(Selector.ofPrincipal(attacker)));
 
             assertThat(script.getFields("s0", key)).containsEntry("rate", 80);
             assertThat(script.getFields("s1", key)).isEqualTo(Map.of("total", untaintedTotal + 20));

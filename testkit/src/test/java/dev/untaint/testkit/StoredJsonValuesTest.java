@@ -56,9 +56,13 @@ class StoredJsonValuesTest {
         cluster.call("dan", ADD, "opera", 2L);
         RepairStatus plan = cluster.plan(createRequest("mallory", replays));
 
-        assertThat(plan.listRequiredConfirmations()).containsExactly(ApplyOption.ALLOW_LEGACY_OPERATIONS);
+        // The version that has written the stored data is not registered.
+        ApplyOption[] confirmations = replays
+                ? new ApplyOption[] {ApplyOption.ALLOW_LEGACY_OPERATIONS, ApplyOption.ALLOW_OTHER_CODE}
+                : new ApplyOption[] {ApplyOption.ALLOW_LEGACY_OPERATIONS};
+        assertThat(plan.listRequiredConfirmations()).containsExactly(confirmations);
         assertThatThrownBy(() -> admin.applyRepair(plan.getId())).hasMessageContaining("shows/show: 2");
-        admin.applyRepair(plan.getId(), ApplyBound.NONE, ApplyOption.ALLOW_LEGACY_OPERATIONS);
+        admin.applyRepair(plan.getId(), ApplyBound.NONE, confirmations);
         admin.awaitRepair(plan.getId(), RepairStatus::isDone);
 
         assertThat(getJson(cluster, "opera", "show")).isEqualTo("{'seats':[{'number':10},{'number':1},{'number':2}]} ");

@@ -75,7 +75,7 @@ record StoredReplays(StoredRequests cluster) {
         ScriptCluster script = cluster.script;
         assertThat(script.getFields("s1", "stocked")).isEmpty();
 
-        assertThat(script.cluster().apply("2").getRerunRequests()).isEqualTo(1);
+        assertThat(script.applyWithOtherCode("2").getRerunRequests()).isEqualTo(1);
 
         assertThat(script.getFields("s0", "stocked")).isEqualTo(Map.of("stock", 5));
         assertThat(script.getFields("s1", "stocked")).isEqualTo(Map.of("sold", 2));
@@ -85,7 +85,7 @@ record StoredReplays(StoredRequests cluster) {
     void revertFinishedReplay() throws InterruptedException {
         ScriptCluster script = cluster.script;
 
-        RepairStatus revert = script.cluster().repair(RepairRequest.revert("1"));
+        RepairStatus revert = script.repairWithOtherCode(RepairRequest.revert("1"));
 
         assertThat(revert.isDone()).as(revert.toString()).isTrue();
         assertThat(script.getFields("s0", "order")).isEqualTo(Map.of("rate", 500, "stock", 0));

@@ -54,7 +54,7 @@ class StoredReplaysTest {
         extractArchive(archive, "data", directory);
         try (var _ = WallClockOverride.setTime(openingTime);
                 StoredRequests cluster = new StoredRequests(directory)) {
-            RepairStatus replay = cluster.script.cluster().repair(RepairRequest.replay(Selector.ofPrincipal("eve")));
+            RepairStatus replay = cluster.script.repairWithOtherCode(RepairRequest.replay(Selector.ofPrincipal("eve")));
 
             verifyBobsRequestIsKept(cluster.script, replay);
         }

@@ -114,7 +114,7 @@ class StoredRequestsTest {
     }
 
     static void verifyResubmit(ScriptCluster script) throws InterruptedException {
-        verifyBobsRequestIsKept(script, script.cluster().repair(RepairRequest.resubmit(PLAN_ID)));
+        verifyBobsRequestIsKept(script, script.repairWithOtherCode(RepairRequest.resubmit(PLAN_ID)));
     }
 
     static void verifyBobsRequestIsKept(ScriptCluster script, RepairStatus replay) throws InterruptedException {

@@ -392,7 +392,8 @@ final class EngineState {
                 .flatMap(partition -> partition.queue.findingCounts.entrySet().stream())
                 .map(entry -> new Finding(entry.getKey().kind(), entry.getKey().subject(), entry.getValue())));
         return Stream.concat(
-                        sums.stream().filter(finding -> finding.kind() != Finding.Kind.PIN_CANDIDATES),
+                        Finding.limitSubjects(sums, Finding.Kind.OTHER_CODE).stream()
+                                .filter(finding -> finding.kind() != Finding.Kind.PIN_CANDIDATES),
                         sums.stream()
                                 .filter(finding -> finding.kind() == Finding.Kind.PIN_CANDIDATES)
                                 .sorted(Comparator.comparingLong(Finding::count).reversed())
@@ -419,7 +420,10 @@ final class EngineState {
                 .plusFindings(Finding.Kind.HISTORY_GAPS, mayRepeatBooking ? 1 : 0)
                 .plusFindings(
                         Finding.Kind.MARKED_PINNED_WRITES,
-                        partitions.sum(partition -> partition.queue.markedPinnedWrites))
+                        // A request that is removed already has no revision, and the search misses some children.
+                        Math.max(
+                                loader.getPinnedWriteCount(),
+                                partitions.sum(partition -> partition.queue.markedPinnedWrites)))
                 .plusFindings(LegacyOperationFields.listFindings(
                         partitions.all.stream().map(partition -> partition.scope.fields.legacyOperationFields)));
     }

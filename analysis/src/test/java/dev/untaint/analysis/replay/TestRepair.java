@@ -36,6 +36,7 @@ import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.KeyView;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.topology.ShardInfo;
@@ -203,7 +204,7 @@ final class TestRepair {
         group.output.revisions().forEach(this::addRevision);
         for (ExecutorPayload task : group.output.tasks()) {
             taskCount++;
-            new ReplayExecutor(cluster.code, Limits.DEFAULTS, _ -> {}, _ -> "")
+            new ReplayExecutor(cluster.code, Limits.DEFAULTS, _ -> {}, () -> DeploymentHistory.EMPTY)
                     .execute(
                             task.content(),
                             (result, _) ->

@@ -54,6 +54,9 @@ final class ApplyOptions {
             description = "Confirms repeating an earlier release's JSON operations.")
     boolean allowLegacyOperations;
 
+    @Option(names = "--allow-other-code", description = "Confirms rerunning calls with other code than at their time.")
+    boolean allowOtherCode;
+
     @Option(names = "--release-held", description = "Releases all effects and child requests that the repair holds.")
     boolean releaseHeld;
 
@@ -70,6 +73,7 @@ final class ApplyOptions {
             case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
             case ALLOW_HISTORY_GAPS -> allowHistoryGaps;
             case ALLOW_LEGACY_OPERATIONS -> allowLegacyOperations;
+            case ALLOW_OTHER_CODE -> allowOtherCode;
             case RELEASE_HELD -> releaseHeld;
         };
     }

@@ -3,6 +3,7 @@ package dev.untaint.control.coordinator;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.LiveLoad;
 import dev.untaint.model.repair.WorkShare;
+import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.model.topology.LayoutState;
 import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.protocol.environment.ReconcileLoop;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +63,15 @@ final class CoordinatorLeader {
     }
 
     void propose(MetadataCommand command, Consumer<CommandResult> callback) {
-        term.propose(command, callback);
+        OptionalLong nowMillis = node.clusterClock().findMillis();
+        if (!(command instanceof MetadataCommand.ChangeLayout(LayoutChange.SetRetired change))) {
+            term.propose(command, callback);
+        } else if (nowMillis.isEmpty()) {
+            callback.accept(new CommandResult.Unavailable());
+        } else {
+            var timed = new LayoutChange.SetRetired(change.service(), change.retired(), nowMillis.getAsLong());
+            term.propose(new MetadataCommand.ChangeLayout(timed), callback);
+        }
     }
 
     void onApplied(CommandResult result) {

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 /**
  * Decides whether the {@link CodeStop}s of a run count. One counts only if all processes of its service have the code
  * that gave it, so that no request is removed because of which process was asked. A process that is lost has no say.
+ * A run that has only used the code waits for no process, and is obsolete once none has that code.
  * It lasts for one term of the coordinator. See journal/replay-during-deployments.md.
  */
 final class DeploymentCheck {
@@ -60,13 +61,15 @@ final class DeploymentCheck {
                     .mapToLong(member -> monitor.getCodeAgeMillis(member.nodeId()))
                     .min()
                     .orElse(0);
-            if (members.isEmpty()
+            boolean isReplaced = !members.isEmpty()
+                    && others.size() == members.size()
+                    && others.stream().allMatch(member -> monitor.findCode(member.nodeId()) != null);
+            boolean isUnsettled = members.isEmpty()
                     || !others.isEmpty()
-                    || (stop.kind() == CodeStop.Kind.MISSING_CODE && codeAgeMillis < MIN_CODE_AGE_MILLIS)) {
+                    || (stop.kind() == CodeStop.Kind.MISSING_CODE && codeAgeMillis < MIN_CODE_AGE_MILLIS);
+            if (stop.kind() == CodeStop.Kind.USED_CODE ? isReplaced : isUnsettled) {
                 waits.add("the deployment of service " + stop.service() + describeProcesses(others));
-                isObsolete |= !members.isEmpty()
-                        && others.size() == members.size()
-                        && others.stream().allMatch(member -> monitor.findCode(member.nodeId()) != null);
+                isObsolete |= isReplaced;
                 delaysPlan |= codeAgeMillis < MAX_PLAN_DELAY_MILLIS;
             }
         }

@@ -123,7 +123,7 @@ final class LayoutDecisions {
                         && shard.index() == split.index();
             }
             case LayoutChange.AddService added -> topology.getChanges().contains(added);
-            case LayoutChange.SetRetired(String service, boolean retired) ->
+            case LayoutChange.SetRetired(String service, boolean retired, long _) ->
                 topology.hasService(service) && topology.isRetired(service) == retired;
         };
     }
@@ -134,7 +134,7 @@ final class LayoutDecisions {
             return group == groupCount ? "" : "the next log group must be " + groupCount + ", not " + group;
         } else if (change instanceof LayoutChange.AddService added) {
             return findServiceConflict(added);
-        } else if (change instanceof LayoutChange.SetRetired(String service, boolean _)) {
+        } else if (change instanceof LayoutChange.SetRetired(String service, boolean _, long _)) {
             return topology.hasService(service) ? "" : "the cluster has no service named " + service;
         } else if (change.group() < 0 || change.group() >= groupCount) {
             return "log group " + change.group() + " has not been added";

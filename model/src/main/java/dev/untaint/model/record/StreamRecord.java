@@ -268,9 +268,13 @@ public sealed interface StreamRecord {
     @Tag(53)
     record TimestampsReserved(long limitMillis) implements StreamRecord {}
 
-    /** The stream's steps after {@code timestamp} ran this {@code version} of the service. */
+    /** Like {@link CodeStarted}, but releases up to {@code 76ec455c} wrote it only before a step's record. */
     @Tag(54)
     record CodeDeployed(long timestamp, String version) implements StreamRecord {}
+
+    /** From {@code timestamp} on, the shard runs this {@code version} of the service. */
+    @Tag(109)
+    record CodeStarted(long timestamp, String version) implements StreamRecord {}
 
     /**
      * Deletes entries of the store, other than fields, that nothing needs any more.

@@ -18,9 +18,11 @@ public enum Confirmation {
     ALLOW_HISTORY_GAPS("%d shards may have lost records of the repair's requests in an accepted loss, so the repair"
             + " may miss tainted requests. Its list `orphans` has the child requests whose sender's step is lost"),
     ALLOW_LEGACY_OPERATIONS("%d fields would repeat operations on JSON that an earlier release has recorded. If their"
-            + " types have changed since, the result can differ, and readers of equal values can be undone");
+            + " types have changed since, the result can differ, and readers of equal values can be undone"),
+    ALLOW_OTHER_CODE("%d calls would run with other code than that of their time, whose version is unknown, is not"
+            + " registered with earlierVersion, or does not reproduce them");
 
-    private static final int MAX_DESCRIBED_FIELDS = 10;
+    private static final int MAX_DESCRIBED_SUBJECTS = 10;
 
     private final String descriptionFormat;
 
@@ -46,7 +48,11 @@ public enum Confirmation {
 
     public String describeCases(TraceCounts counts) {
         String description = String.format(Locale.ROOT, descriptionFormat, countCases(counts));
-        return this == ALLOW_LEGACY_OPERATIONS ? description + " (" + describeFields(counts) + ")" : description;
+        return switch (this) {
+            case ALLOW_LEGACY_OPERATIONS -> description + describeSubjects(counts, Kind.LEGACY_OPERATIONS);
+            case ALLOW_OTHER_CODE -> description + describeSubjects(counts, Kind.OTHER_CODE);
+            default -> description;
+        };
     }
 
     public long countCases(TraceCounts counts) {
@@ -55,20 +61,21 @@ public enum Confirmation {
             case ALLOW_HISTORY_GAPS -> counts.countFindings(Kind.HISTORY_GAPS);
             case ALLOW_COMPENSATIONS -> countAmbiguousCompensations(counts);
             case ALLOW_LEGACY_OPERATIONS -> counts.countFindings(Kind.LEGACY_OPERATIONS);
+            case ALLOW_OTHER_CODE -> counts.countFindings(Kind.OTHER_CODE);
             case ALLOW_MOVED_REQUESTS -> counts.countFindings(Kind.MOVED_REQUESTS);
         };
     }
 
-    private static String describeFields(TraceCounts counts) {
+    private static String describeSubjects(TraceCounts counts, Kind kind) {
         List<Finding> findings = counts.findings().stream()
-                .filter(finding -> finding.kind() == Kind.LEGACY_OPERATIONS)
+                .filter(finding -> finding.kind() == kind)
                 .toList();
-        List<String> fields = findings.stream()
+        List<String> subjects = findings.stream()
                 .filter(finding -> !finding.subject().isEmpty())
-                .limit(MAX_DESCRIBED_FIELDS)
+                .limit(MAX_DESCRIBED_SUBJECTS)
                 .map(finding -> finding.subject() + ": " + finding.count())
                 .toList();
-        return String.join(", ", fields) + (fields.size() < findings.size() ? ", and others" : "");
+        return " (" + String.join(", ", subjects) + (subjects.size() < findings.size() ? ", and others)" : ")");
     }
 
     private static long countAmbiguousCompensations(TraceCounts counts) {

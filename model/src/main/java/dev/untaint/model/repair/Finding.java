@@ -3,7 +3,9 @@ package dev.untaint.model.repair;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +14,8 @@ import java.util.stream.Stream;
  * @param subject see {@link Kind}; empty if the kind has none
  */
 public record Finding(Kind kind, String subject, long count) {
+    static final int MAX_SUBJECT_COUNT = 32;
+
     /** The order of the constants is part of the stored format. */
     public enum Kind {
         /** Writes of marked requests that stay, because their fields are pinned. */
@@ -39,7 +43,19 @@ public record Finding(Kind kind, String subject, long count) {
          */
         UNPAIRED_EFFECTS,
         /** By service and field: the moved requests that set the field, and now get another value of it. */
-        PIN_CANDIDATES
+        PIN_CANDIDATES,
+        /** Calls that have run again with other code than that of their time, by service, handler and that version. */
+        OTHER_CODE
+    }
+
+    /** Returns {@code sums}, with the counts of all but the first subjects of {@code kind} under the empty one. */
+    public static List<Finding> limitSubjects(List<Finding> sums, Kind kind) {
+        Set<Finding> excess = sums.stream()
+                .filter(finding -> finding.kind == kind)
+                .skip(MAX_SUBJECT_COUNT)
+                .collect(Collectors.toSet());
+        return sumCounts(sums.stream()
+                .map(finding -> excess.contains(finding) ? new Finding(kind, "", finding.count) : finding));
     }
 
     /** Returns one finding for each kind and subject whose sum is not 0, in a canonical order. */

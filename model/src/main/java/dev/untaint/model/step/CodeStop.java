@@ -1,8 +1,8 @@
 package dev.untaint.model.step;
 
 /**
- * An executor could not run a request again with the code of its own process. Another process of {@code service} may
- * be able to.
+ * How a result of an executor depends on the code of its own process. Another process of {@code service}, or a later
+ * deployment, may give another one.
  *
  * @param digest the {@link CodeDigests#getDigest} of the executor's process
  */
@@ -11,6 +11,10 @@ public record CodeStop(String service, Kind kind, long digest) {
         /** The handler is not resubmittable. */
         MISSING_OPTION,
         /** The process lacks the handler, or a version of it that reproduces a call. */
-        MISSING_CODE
+        MISSING_CODE,
+        /** A call has run again with other code than that of its time. */
+        OTHER_CODE,
+        /** The code has run, and nothing was missing. */
+        USED_CODE
     }
 }

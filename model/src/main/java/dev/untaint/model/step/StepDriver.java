@@ -10,7 +10,7 @@ public interface StepDriver {
      */
     @Nullable StepContext startStep();
 
-    /** Reports that the running step could not send, emit or pass a value, because it would not read back. */
+    /** Reports that the running step could not parse a value, or not pass one because it would not read back. */
     default void onValueRefused() {}
 
     /** Runs {@code execution}, which must end each step before {@link Execution#resume} returns. */

@@ -96,8 +96,9 @@ public final class StoreLayout {
             case StreamRecord.TimestampsReserved(long limitMillis) ->
                 sink.accept(createNumber(Table.CLOCK, CLOCK_LIMIT_MILLIS, limitMillis));
             case StreamRecord.CodeDeployed(long timestamp, String version) ->
-                sink.accept(new Mutation(
-                        Table.CODE_VERSION.createKey(timestamp), version.getBytes(StandardCharsets.UTF_8)));
+                sink.accept(createText(Table.CODE_VERSION, timestamp, version));
+            case StreamRecord.CodeStarted(long timestamp, String version) ->
+                sink.accept(createText(Table.STARTED_VERSION, timestamp, version));
             case StreamRecord.EntriesDeleted deleted -> deleteEntries(deleted, sink);
             case StreamRecord.InterruptionsDismissed(long[] childIds) ->
                 Arrays.stream(childIds).forEach(childId -> sink.accept(createDeletion(Table.INTERRUPTED, childId)));
@@ -246,6 +247,10 @@ public final class StoreLayout {
 
     private static Mutation createNumber(Table table, long id, long number) {
         return new Mutation(table.createKey(id), NUMBER_CODEC.encode(number));
+    }
+
+    private static Mutation createText(Table table, long id, String text) {
+        return new Mutation(table.createKey(id), text.getBytes(StandardCharsets.UTF_8));
     }
 
     private static Mutation createDeletion(Table table, long id) {

@@ -40,8 +40,10 @@ public enum Table {
     HELD_CHILD('h'),
     /** By one of the {@code CLOCK_} constants of {@link StoreLayout}: a number. */
     CLOCK('L'),
-    /** By the timestamp of its deployment: a version of the service, in UTF-8. */
+    /** Like {@link #STARTED_VERSION}, for {@code CodeDeployed} records. */
     CODE_VERSION('V'),
+    /** By the timestamp of its deployment: a version of the service, in UTF-8. */
+    STARTED_VERSION('b'),
     /** The order of the entries that a shard has spilled from memory. It is the only table that no record changes. */
     QUEUE('Q'),
     /** By one of the {@code REPAIR_} constants of {@link StoreLayout}: a number. */

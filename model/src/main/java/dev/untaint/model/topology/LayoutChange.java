@@ -44,9 +44,19 @@ public sealed interface LayoutChange {
         }
     }
 
-    /** A retired service takes no new calls or child requests. Its history stays. The change needs no transfer. */
+    /**
+     * A retired service takes no new calls or child requests. Its history stays. The change needs no transfer.
+     *
+     * @param timeMillis the cluster time at which the coordinator has proposed it, or 0 in an earlier release's change
+     */
     @Tag(4)
-    record SetRetired(String service, boolean retired) implements LayoutChange {
+    record SetRetired(
+            String service, boolean retired, @Since(12) long timeMillis) implements LayoutChange {
+        /** Creates a request, to which the coordinator adds the time. */
+        public SetRetired(String service, boolean retired) {
+            this(service, retired, 0);
+        }
+
         @Override
         public int group() {
             return NodeIds.METADATA_GROUP;

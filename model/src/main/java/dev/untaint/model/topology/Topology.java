@@ -74,8 +74,9 @@ public final class Topology {
         switch (change) {
             case LayoutChange.AddGroup _ -> {}
             case LayoutChange.AddService added -> added.shards().forEach(shard -> shardsById.put(shard.id(), shard));
-            case LayoutChange.SetRetired(String service, boolean retired) when retired -> retiredServices.add(service);
-            case LayoutChange.SetRetired(String service, boolean _) -> retiredServices.remove(service);
+            case LayoutChange.SetRetired(String service, boolean retired, long _)
+            when retired -> retiredServices.add(service);
+            case LayoutChange.SetRetired(String service, boolean _, long _) -> retiredServices.remove(service);
             case LayoutChange.MoveStream(int shardId, int group) -> {
                 ShardInfo shard = getShard(shardId);
                 shardsById.put(shardId, new ShardInfo(shardId, shard.service(), shard.index(), group));

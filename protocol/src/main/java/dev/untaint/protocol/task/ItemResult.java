@@ -12,6 +12,7 @@ import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.OriginalOutline;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.DefaultMembers;
+import dev.untaint.model.step.DeploymentHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +60,17 @@ public sealed interface ItemResult {
     @Tag(30)
     record PredictionNeeded(TaskItem.FurtherRead read) implements ItemResult {}
 
-    /** The handler has repeated its original, if it has one. {@code execution} is present if a rerun was requested. */
+    /**
+     * The handler has repeated its original, if it has one.
+     *
+     * @param execution present if a rerun was requested
+     * @param codeUse null if {@code execution} has its original's code, and is valid at any timestamp
+     */
     @Tag(4)
-    record CallRun(OriginalOutline outline, @Nullable CallExecution execution) implements ItemResult {}
+    record CallRun(
+            OriginalOutline outline,
+            @Nullable CallExecution execution,
+            @Nullable CodeUse codeUse) implements ItemResult {}
 
     /**
      * A step, or an item's first operation, has run out of memory, which other code in the process may have caused.
@@ -80,13 +89,14 @@ public sealed interface ItemResult {
     }
 
     /**
-     * Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count. Neither do
-     * {@link DefaultMembers}.
+     * Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count, unless it
+     * is a retired service's refusal. Neither do {@link DefaultMembers}.
      */
     static int digestOutput(RecordedOutput output) {
+        byte[] message = DeploymentHistory.isRefusal(output) ? output.body() : new byte[0];
         return (int) ByteSlice.computeHash(
                         output.outcome().ordinal(),
-                        output.outcome() == Outcome.OK ? DefaultMembers.removeFrom(output.body()) : new byte[0])
+                        output.outcome() == Outcome.OK ? DefaultMembers.removeFrom(output.body()) : message)
                 | 1;
     }
 }

@@ -101,6 +101,7 @@ final class CallGroup implements ParallelCalls {
                         new StepResult.Defer("this version cannot parse the output of handler '%s' of service '%s'"
                                 .formatted(handler.name(), handler.service())));
             }
+            PassedValues.reportRefusal();
             throw e;
         }
     }

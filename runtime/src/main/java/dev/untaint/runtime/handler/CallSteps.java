@@ -12,6 +12,11 @@ interface CallSteps {
     /** Ends the running step with {@code result}, and returns the next step. */
     StepContext suspend(StepResult result);
 
+    /** Returns whether the steps themselves decide about an emit of a type that the service lacks. */
+    default boolean checksEffectTypes() {
+        return false;
+    }
+
     default void setInExchange(boolean inExchange) {}
 
     /** The call has used a result that its record cannot restore. */

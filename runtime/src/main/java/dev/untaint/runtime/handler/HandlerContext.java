@@ -149,7 +149,7 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <P> String emit(EffectType<P> type, P payload, Duration delay) {
-        if (!service.effects().containsKey(type.name())) {
+        if (!service.effects().containsKey(type.name()) && !thread.checksEffectTypes()) {
             throw new HandlerFailedException(
                     "service '%s' has no effect type '%s'".formatted(service.name(), type.name()));
         }

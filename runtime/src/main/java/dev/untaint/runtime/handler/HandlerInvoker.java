@@ -64,6 +64,7 @@ final class HandlerInvoker {
             memory.resize(json.length);
             return new StepResult.Return(json, () -> JsonCodec.encodeInHashOrder(output, isClientCall));
         } catch (UnparsableInputException e) {
+            PassedValues.reportRefusal();
             String message = String.valueOf(e.getMessage());
             return canAwaitDeployment(invocation.request(), invocation.callPath())
                     ? new StepResult.Defer(message)

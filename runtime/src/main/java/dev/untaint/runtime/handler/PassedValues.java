@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * does not check its recorded values again, since an earlier release has accepted more.
  */
 final class PassedValues {
-    /** Runs in a replay, before the handler gets the exception of a refusal. */
+    /** Runs in a replay, before the handler gets the exception for a value that it cannot write or parse. */
     static final ScopedValue<Runnable> ON_REFUSAL = ScopedValue.newInstance();
 
     private PassedValues() {}
@@ -41,10 +41,14 @@ final class PassedValues {
         try {
             check.run();
         } catch (HandlerFailedException refusal) {
-            if (ON_REFUSAL.isBound()) {
-                ON_REFUSAL.get().run();
-            }
+            reportRefusal();
             throw refusal;
+        }
+    }
+
+    static void reportRefusal() {
+        if (ON_REFUSAL.isBound()) {
+            ON_REFUSAL.get().run();
         }
     }
 

@@ -34,6 +34,11 @@ final class ReplayedSteps implements CallSteps {
         return getStep();
     }
 
+    @Override
+    public boolean checksEffectTypes() {
+        return true;
+    }
+
     /** Makes the running step end as one that this version cannot run, whatever exceptions the handler catches. */
     void deferAtEndOfStep(String reason) {
         deferral = new StepResult.Defer(reason);

@@ -127,12 +127,13 @@ public final class ServiceHost implements ServiceCode {
         digests = computeDigests();
     }
 
-    /** Two builds can have one version, so the names of their handlers and operations count too. */
+    /** Two builds can have one version, so the names of their handlers, operations and effects count too. */
     private CodeDigests computeDigests() {
         CodeDigests declared = ServiceCode.super.getDigests();
         long versions =
                 Digests.digestNames(declared.versions(), service.handlers().keySet());
         versions = Digests.digestNames(versions, service.operations().keySet());
+        versions = Digests.digestNames(versions, service.effects().keySet());
         for (Service earlier : service.earlierVersions()) {
             versions = Digests.digestNames(versions, earlier.handlers().keySet());
         }

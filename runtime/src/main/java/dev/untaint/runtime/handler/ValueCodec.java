@@ -169,6 +169,7 @@ final class ValueCodec {
     }
 
     private static HandlerFailedException createMismatch(String name, ValueType<?> type, String reason) {
+        PassedValues.reportRefusal();
         return new HandlerFailedException(
                 "cannot read '%s' as %s: %s".formatted(name, type.javaType().getSimpleName(), reason));
     }

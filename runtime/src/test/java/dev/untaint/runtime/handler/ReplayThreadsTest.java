@@ -12,6 +12,7 @@ import dev.untaint.model.record.TraceId;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.HandlerBatch;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.ServiceCode;
@@ -98,7 +99,7 @@ class ReplayThreadsTest {
                                 List.of()))))
                 .toList();
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        new ReplayExecutor(code, Limits.DEFAULTS, _ -> {}, _ -> "")
+        new ReplayExecutor(code, Limits.DEFAULTS, _ -> {}, () -> DeploymentHistory.EMPTY)
                 .execute(TaskItem.LIST_CODEC.encode(items), (content, _) -> result.complete(content));
         return TaskItem.LIST_CODEC.decode(result.get()).stream()
                 .map(item -> Objects.requireNonNull(((ItemResult.CallRun) ItemResult.CODEC.decode(item)).execution()))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
 import dev.untaint.api.Field;
 import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.Operation;
@@ -21,6 +22,7 @@ import dev.untaint.model.record.TraceId;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.Limits;
 import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.TaskItem;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reruns a call that the release before canonical JSON has recorded. It read the rate 99, which is now 80. */
@@ -105,6 +108,15 @@ class ReplayedHandlersTest {
         assertThat(getLastWrite(rerunRecordedBy(ADD)).after()).isEqualTo(createJson("{'sum':80} "));
     }
 
+    @Test
+    void operationThatHadAFurtherMemberStopsTheCall() throws Exception {
+        record TaxedTotals(long sum, int count, long tax) {}
+        var taxed = new Operation<TaxedTotals, Long>(
+                "add", ValueType.json(TaxedTotals.class), ValueType.INT64, (totals, _) -> totals);
+
+        assertThat(rerunRecordedBy(taxed).stopReason()).isEqualTo(StopReason.NOT_REPRODUCIBLE);
+    }
+
     private static CallExecution rerunRecordedBy(Operation<?, ?> version) throws Exception {
         List<Long> schema = new OperationSchema(version).getEntries();
         return rerun(
@@ -148,6 +160,23 @@ class ReplayedHandlersTest {
                 context.set(RATE, 0L);
             }
         }));
+
+        assertThat(rerun.stopReason()).isEqualTo(StopReason.NOT_REPRODUCIBLE);
+        assertThat(rerun.output()).isNull();
+    }
+
+    static List<Consumer<CommandContext>> listUsesOfMissingCode() {
+        var removed = new Operation<Long, Long>("removed", ValueType.INT64, ValueType.INT64, (_, amount) -> amount);
+        return List.of(
+                context -> context.emit(new EffectType<>("removed", Long.class), 1L),
+                context -> context.apply(RATE, removed, 1L),
+                context -> context.get(Field.int64("tier")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listUsesOfMissingCode")
+    void missingCodeStopsTheCallInsteadOfFailingIt(Consumer<CommandContext> body) throws Exception {
+        CallExecution rerun = rerun(createCorrectedPath(body));
 
         assertThat(rerun.stopReason()).isEqualTo(StopReason.NOT_REPRODUCIBLE);
         assertThat(rerun.output()).isNull();
@@ -258,7 +287,7 @@ class ReplayedHandlersTest {
             var host = new ServiceHost(
                     service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);
             CompletableFuture<byte[]> results = new CompletableFuture<>();
-            new ReplayExecutor(host, Limits.DEFAULTS, _ -> {}, _ -> "")
+            new ReplayExecutor(host, Limits.DEFAULTS, _ -> {}, () -> DeploymentHistory.EMPTY)
                     .execute(
                             TaskItem.LIST_CODEC.encode(List.of(TaskItem.CODEC.encode(call))),
                             (content, _) -> results.complete(content));

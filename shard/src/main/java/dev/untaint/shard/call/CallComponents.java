@@ -31,6 +31,7 @@ public final class CallComponents {
     public final Resumption resumption;
     public final CommandAborts aborts;
     public final CallerChecks callerChecks;
+    public final CodeVersions codeVersions;
 
     final SessionScope session;
     final ShardContext context;
@@ -59,6 +60,7 @@ public final class CallComponents {
         this.outbox = outbox;
         this.effects = effects;
         this.repair = repair;
+        codeVersions = new CodeVersions(session, context);
         admission = new Admission(this);
         recorder = new StepRecorder(this);
         runner = new CallRunner(this);
@@ -93,7 +95,6 @@ public final class CallComponents {
     }
 
     public void restore(RecoveredState state) {
-        recorder.codeVersions.restore(state);
         cleaner.restore(state);
         crashGuard.start();
     }
@@ -105,10 +106,5 @@ public final class CallComponents {
             cleaner.onTick(nowMillis);
             keyExpiry.onTick(nowMillis);
         }
-    }
-
-    /** Returns the version of the service that ran the steps at {@code timestamp}. Any thread may call it. */
-    public String getCodeVersionAt(long timestamp) {
-        return recorder.codeVersions.getVersionAt(timestamp);
     }
 }

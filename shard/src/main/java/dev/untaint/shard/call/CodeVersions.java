@@ -1,60 +1,93 @@
 package dev.untaint.shard.call;
 
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.store.Table;
+import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.shard.stream.RecoveredState;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Records which version of the service runs the stream's steps, whenever that changes. Owner thread only, except {@link
- * #getVersionAt}.
- */
-final class CodeVersions {
+/** Records which version of the service the shard runs, before a session serves. Owner thread only. */
+public final class CodeVersions {
     private static final int MAX_STORED_VERSIONS = 1_000;
 
     private final SessionScope session;
     private final ShardContext context;
-    /** By the timestamp of their deployment. */
-    private final NavigableMap<Long, String> versions = new ConcurrentSkipListMap<>();
 
-    private boolean isRecordDue;
+    /** By the timestamp of their deployment. It does not change once the session has recovered. */
+    private final NavigableMap<Long, String> versions = new TreeMap<>();
+
+    private long completeFromTimestamp;
+    private long deploymentTimestamp;
+    private @Nullable DeploymentHistory history;
 
     CodeVersions(SessionScope session, ShardContext context) {
         this.session = session;
         this.context = context;
     }
 
-    void restore(RecoveredState state) {
-        versions.putAll(state.codeVersions());
-        isRecordDue = true;
-    }
-
-    /** Returns the version that ran the steps at {@code timestamp}, or an empty string if that is not known. */
-    String getVersionAt(long timestamp) {
-        Map.Entry<Long, String> deployment = versions.floorEntry(timestamp);
-        return deployment == null ? "" : deployment.getValue();
-    }
-
-    /** Call it before each step gets its timestamp. */
-    void recordIfChanged() {
-        if (!isRecordDue) {
-            return;
-        }
-        isRecordDue = false;
+    /** Runs {@code onRecorded} once the stream durably has the present version. */
+    public void recordVersion(RecoveredState state, Runnable onRecorded) {
+        var started = new TreeMap<>(state.startedVersions());
         String version = context.code.getVersion();
-        if (!version.equals(getVersionAt(Long.MAX_VALUE))) {
-            long timestamp = session.clock.createTimestamp(context.getClusterMillis());
-            session.stream.append(new StreamRecord.CodeDeployed(timestamp, version));
-            if (versions.size() >= MAX_STORED_VERSIONS) {
-                session.stream.appendAttached(
-                        new StreamRecord.EntriesDeleted(List.of(Table.CODE_VERSION.createKey(versions.firstKey())), 0));
+        String lastVersion = started.isEmpty()
+                ? DeploymentHistory.UNKNOWN_VERSION
+                : started.lastEntry().getValue();
+        long position = 0;
+        if (!version.equals(lastVersion)
+                || (started.isEmpty() && !state.codeVersions().isEmpty())) {
+            long timestamp =
+                    isFirstDeployment() ? Timestamps.NONE : session.clock.createTimestamp(context.getClusterMillis());
+            position = session.stream.append(new StreamRecord.CodeStarted(timestamp, version));
+            started.put(timestamp, version);
+            if (started.size() > MAX_STORED_VERSIONS) {
+                byte[] oldestKey =
+                        Table.STARTED_VERSION.createKey(started.pollFirstEntry().getKey());
+                session.stream.appendAttached(new StreamRecord.EntriesDeleted(List.of(oldestKey), 0));
             }
-            versions.put(timestamp, version);
         }
+        versions.putAll(state.codeVersions());
+        versions.putAll(started);
+        completeFromTimestamp = started.isEmpty() ? 0 : started.firstKey();
+        deploymentTimestamp = started.isEmpty() ? 0 : started.lastKey();
+        session.stream.awaitDurable(position, onRecorded);
+    }
+
+    /** The first version of an initial service also covers the calls that have waited for its start. */
+    private boolean isFirstDeployment() {
+        return session.stream.getLastPosition() == 0
+                && context.topology.getChanges().stream()
+                        .noneMatch(change -> change instanceof LayoutChange.AddService added
+                                && added.service().equals(context.info.service()));
+    }
+
+    /** See {@link DeploymentHistory#needsRecord}. */
+    boolean needsRecord(Call call) {
+        return DeploymentHistory.needsRecord(Ids.getTimeMillis(call.request.id()), deploymentTimestamp);
+    }
+
+    public void onLayoutChanged() {
+        history = null;
+    }
+
+    /** Only once the session has recovered. */
+    public DeploymentHistory getHistory() {
+        if (history == null) {
+            List<LayoutChange.SetRetired> retirements = context.topology.getChanges().stream()
+                    .filter(LayoutChange.SetRetired.class::isInstance)
+                    .map(LayoutChange.SetRetired.class::cast)
+                    .toList();
+            history = new DeploymentHistory(
+                    Collections.unmodifiableNavigableMap(versions), completeFromTimestamp, retirements);
+        }
+        return history;
     }
 }

@@ -5,6 +5,7 @@ import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.step.CallOutput;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.StepException;
@@ -175,7 +176,7 @@ public final class OutgoingCalls {
     public static ShardInfo findOwner(ShardContext context, String service, String key, String handler, byte[] input) {
         ShardInfo owner = findOwnerEvenIfRetired(context, service, key, handler, input);
         if (context.topology.isRetired(service)) {
-            throw new StepException(Outcome.INVALID_REQUEST, "service " + service + " is retired");
+            throw DeploymentHistory.createRefusal(service);
         }
         return owner;
     }

@@ -37,8 +37,6 @@ final class StepRecorder {
 
     private static final int FIELD_OVERHEAD_BYTES = 16;
 
-    final CodeVersions codeVersions;
-
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
@@ -48,7 +46,6 @@ final class StepRecorder {
         this.parts = parts;
         session = parts.session;
         context = parts.context;
-        codeVersions = new CodeVersions(session, context);
         trackingEnabled = context.options.trackingEnabled();
     }
 
@@ -100,7 +97,6 @@ final class StepRecorder {
         List<Op> observations = step.executor.getObservations();
         // A request that is aborted in its first step has no record, and nothing to undo.
         if (trackingEnabled && !observations.isEmpty() && !(call.isRoot() && call.transcript.recordCount == 0)) {
-            codeVersions.recordIfChanged();
             call.readPosition = session.stream.append(new StreamRecord.Step(
                     call.request,
                     call.path,
@@ -139,13 +135,13 @@ final class StepRecorder {
         boolean awaited = !ops.isEmpty()
                 || external != null
                 || (detailed && first)
+                || (trackingEnabled && call.transcript.recordCount == 0 && parts.codeVersions.needsRecord(call))
                 || (resumable && isNeededToResume(step, result, output))
                 || (trackingEnabled && call.isRoot() && output != null && isResubmittableClientRequest(call));
         if (!awaited && !(detailed && hasDetailsToRecord(step, result, output))) {
             return;
         }
         StepDetails details = detailed ? createDetails(step, ops, digest, output, external) : StepDetails.NONE;
-        codeVersions.recordIfChanged();
         var record = new StreamRecord.Step(
                 call.request,
                 call.path,

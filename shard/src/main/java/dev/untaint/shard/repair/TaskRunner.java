@@ -42,6 +42,10 @@ public final class TaskRunner {
     }
 
     public void onMessage(int leaderNodeId, StreamMessage.TaskRequest message) {
+        // Until the recovery ends, the shard's versions are not known. A response to a poll would count as a lost task.
+        if (!session.isRecovered()) {
+            return;
+        }
         switch (message) {
             case StreamMessage.RunTask task -> startTask(leaderNodeId, task);
             case StreamMessage.PollTasks(Stamp runId, long[] taskIds) -> {
@@ -58,7 +62,9 @@ public final class TaskRunner {
     private void startTask(int leaderNodeId, StreamMessage.RunTask task) {
         TaskId id = new TaskId(task.runId(), task.taskId());
         int taskBytes = task.content().length;
-        if (runningIds.size() < MAX_RUNNING_TASKS && runningBytes < MAX_RUNNING_BYTES && runningIds.add(id)) {
+        if (runningIds.size() < MAX_RUNNING_TASKS
+                && runningBytes < MAX_RUNNING_BYTES
+                && runningIds.add(id)) {
             runningBytes += taskBytes;
             Consumer<StreamMessage.TaskResult> onResult = session.guard(result -> {
                 runningIds.remove(id);

@@ -1,7 +1,6 @@
 package dev.untaint.shard.replay;
 
 import dev.untaint.model.id.Ids;
-import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
@@ -9,12 +8,16 @@ import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.OriginalOutline;
 import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.DeploymentHistory;
+import dev.untaint.model.step.DeploymentHistory.ServiceState;
 import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.model.step.OpComparison;
+import dev.untaint.protocol.task.CodeUse;
 import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.TaskItem;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one call up to three times: on its record, on the predictions, and on those again if it has taken a path that
  * the record does not cover. A difference between runs that saw the same shows that the code is not deterministic.
- * It uses the first version of the handler that reproduces the record, and tries the one that ran first.
+ * It tries the handler of the {@link HandlerLookup} first, and then all others, until one reproduces the record.
  */
 final class CallReplay implements ItemRun {
     private static final OriginalOutline NO_CALLS = new OriginalOutline(List.of(), new long[0]);
@@ -31,12 +34,15 @@ final class CallReplay implements ItemRun {
     private final ExecutorContext context;
     private final TaskItem.RunCall call;
     private final CarriedWrites carried;
-    private final String originalVersion;
+    private final HandlerLookup lookup;
 
     /** The versions that have yet to run on the record, the next one first. */
     private final List<HandlerCode> versions;
 
     private final @Nullable String handlerError;
+
+    /** Present if the original was refused because its service was retired. It then is with any input. */
+    private final @Nullable RecordedOutput refusal;
 
     /** Why the first version has not reproduced the original. */
     private @Nullable StopReason firstStopReason;
@@ -49,37 +55,46 @@ final class CallReplay implements ItemRun {
         this.context = context;
         this.call = call;
         this.carried = carried;
-        originalVersion = context.getVersionAt().apply(getFirstTimestamp(call));
+        lookup = HandlerLookup.findHandler(context, call);
         versions = context.listVersions(call.handler());
-        versions.sort(Comparator.comparing(version -> !version.getVersion().equals(originalVersion)));
+        versions.sort(Comparator.comparing(version -> !version.equals(lookup.code())));
+        if (call.original() == null && ((lookup.code() == null && lookup.isExact()) || mayHaveBeenRetired())) {
+            versions.clear(); // The handler had been removed by then, or may have been.
+        }
+        refusal = findRecordedRefusal(call);
         HandlerInfo info = versions.isEmpty() ? null : versions.getFirst().findHandler(call.handler());
         handlerError = HandlerInfo.findError(
                 info, call.service(), call.handler(), call.queryExpected() || (info != null && info.query()));
     }
 
-    private static long getFirstTimestamp(TaskItem.RunCall call) {
-        if (call.original() == null) {
-            return Objects.requireNonNull(call.rerun()).startTimestamp();
+    private boolean mayHaveBeenRetired() {
+        long timestamp = Objects.requireNonNull(call.rerun()).startTimestamp();
+        return context.deployments().getServiceState(call.service(), timestamp) == ServiceState.UNKNOWN;
+    }
+
+    private static @Nullable RecordedOutput findRecordedRefusal(TaskItem.RunCall call) {
+        TaskItem.RecordedCall recorded = call.original();
+        if (recorded == null || recorded.outcome() != null || recorded.replyDigest() == 0) {
+            return null;
         }
-        List<TaskItem.OriginalStep> steps = call.original().steps();
-        for (TaskItem.OriginalStep step : steps) {
-            if (step.timestamp() != Timestamps.NONE) {
-                return step.timestamp();
-            }
-        }
-        return Timestamps.createFirst(steps.getFirst().timeMillis() + 1);
+        var reply = new RecordedOutput(
+                Outcome.INVALID_REQUEST,
+                DeploymentHistory.describeRetirement(call.service()).getBytes(StandardCharsets.UTF_8));
+        return recorded.matchesReply(reply) ? reply : null;
     }
 
     @Override
     public @Nullable CodeRun createNextRun() {
-        if (handlerError != null || (original != null && (original.outOfMemory || !original.unknownReads.isEmpty()))) {
+        if (refusal != null
+                || handlerError != null
+                || (original != null && (original.outOfMemory || !original.unknownReads.isEmpty()))) {
             return null;
         } else if (call.original() != null && (original == null || original.stopReason != null)) {
             firstStopReason = firstStopReason == null && original != null ? original.stopReason : firstStopReason;
             if (versions.isEmpty()) {
                 return null;
             }
-            original = new OriginalRun(context, call, versions.removeFirst(), call.original(), originalVersion);
+            original = new OriginalRun(context, call, versions.removeFirst(), call.original(), lookup.version());
             return original;
         }
         TaskItem.Predictions predictions = call.rerun();
@@ -118,10 +133,25 @@ final class CallReplay implements ItemRun {
 
     /** Returns whether a process with other handlers or versions might run the call, while this one has not. */
     boolean lacksCode() {
-        return handlerError != null
+        return (handlerError != null && refusal == null)
                 || (original != null && original.unknownReads.isEmpty() && isUnreproduced(original))
                 || isUnreproduced(rerun)
                 || (rerun != null && repetition != null && !isSameRun(rerun, repetition));
+    }
+
+    boolean hasRunOtherCode() {
+        return rerun != null && !(lookup.isExact() && rerun.version.equals(lookup.code()));
+    }
+
+    private @Nullable CodeUse describeCodeUse() {
+        List<CodeUse.StepPeriod> periods = new ArrayList<>(rerun == null ? List.of() : rerun.periods);
+        if (call.original() == null) {
+            long timestamp = Objects.requireNonNull(call.rerun()).startTimestamp();
+            periods.add(new CodeUse.StepPeriod(0, context.deployments().getPeriod(timestamp)));
+        }
+        return periods.isEmpty() && !hasRunOtherCode() && !lacksCode()
+                ? null
+                : new CodeUse(lookup.version(), hasRunOtherCode(), periods);
     }
 
     private static boolean isUnreproduced(@Nullable HandlerRun run) {
@@ -133,33 +163,51 @@ final class CallReplay implements ItemRun {
     }
 
     private ItemResult createResult() {
-        if (handlerError != null) {
+        if (refusal != null) {
+            return createEmptyRun(refusal);
+        } else if (handlerError != null) {
             return createRejection(handlerError);
         } else if (original != null && !original.unknownReads.isEmpty()) {
             return new ItemResult.ValuesNeeded(List.copyOf(original.unknownReads));
         } else if (original != null && original.stopReason != null) {
             return new ItemResult.NotReplayable(
-                    Objects.requireNonNullElse(firstStopReason, original.stopReason), originalVersion);
+                    Objects.requireNonNullElse(firstStopReason, original.stopReason), lookup.version());
         } else if (rerun != null && repetition != null && !isSameRun(rerun, repetition)) {
-            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
+            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, lookup.version());
         }
         return new ItemResult.CallRun(
-                original == null ? NO_CALLS : original.createOutline(), rerun == null ? null : rerun.finish());
+                original == null ? NO_CALLS : original.createOutline(),
+                rerun == null ? null : rerun.finish(),
+                describeCodeUse());
     }
 
-    /** A call for a missing handler fails without a record. In a child request, it would wait for a deployment. */
+    /**
+     * A call for a missing handler stops in its first step. It only repeats a client's original that has failed that
+     * way, without a record. In a child request, the original would have waited for a deployment.
+     */
     private ItemResult createRejection(String error) {
         var output = new RecordedOutput(Outcome.INVALID_REQUEST, error.getBytes(StandardCharsets.UTF_8));
         TaskItem.RecordedCall recorded = call.original();
-        if (call.request().parentId() != Ids.NONE
-                || (recorded != null && (recorded.outcome() != null || !recorded.matchesReply(output)))) {
-            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
+        TaskItem.Predictions predictions = call.rerun();
+        if (recorded != null
+                && (call.request().parentId() != Ids.NONE
+                        || recorded.outcome() != null
+                        || !recorded.matchesReply(output))) {
+            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, lookup.version());
         }
+        return createEmptyRun(recorded != null && (predictions == null || predictions.input() == null) ? output : null);
+    }
+
+    /** Returns a run without ops, which stops unless it has an {@code output}. */
+    private ItemResult createEmptyRun(@Nullable RecordedOutput output) {
+        TaskItem.Predictions predictions = call.rerun();
+        StopReason reason = output == null ? StopReason.NOT_REPRODUCIBLE : null;
         return new ItemResult.CallRun(
                 NO_CALLS,
-                call.rerun() == null
+                predictions == null
                         ? null
-                        : new CallExecution(call.rerun().input(), List.of(ExecutedStep.EMPTY), output, null));
+                        : new CallExecution(predictions.input(), List.of(ExecutedStep.EMPTY), output, reason),
+                describeCodeUse());
     }
 
     private static boolean hasSamePath(HandlerRun left, HandlerRun right) {

@@ -16,19 +16,24 @@ import dev.untaint.model.replay.RerunClock;
 import dev.untaint.model.replay.StepShift;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.DeploymentHistory;
+import dev.untaint.model.step.DeploymentHistory.ServiceState;
 import dev.untaint.model.step.Digests;
 import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.KeyView;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.StepExecutor;
 import dev.untaint.model.step.StepResult;
+import dev.untaint.protocol.task.CodeUse;
 import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a handler on the engine's predictions. It ends at the first call whose reply nothing predicts. */
@@ -40,6 +45,9 @@ final class CorrectedRun extends HandlerRun {
 
     /** The remainder is for names and ids. */
     private static final int MAX_RESULT_BYTES = TaskItem.MAX_BYTES - (256 << 10);
+
+    /** The steps whose result depends on whether a service was retired. */
+    final Set<CodeUse.StepPeriod> periods = new LinkedHashSet<>();
 
     private final @Nullable OriginalRun original;
     private final TaskItem.Predictions predictions;
@@ -55,6 +63,11 @@ final class CorrectedRun extends HandlerRun {
 
     /** This many leading steps are known to equal the original's. */
     private int repeatedCount;
+
+    /** The running step, or the last, with the timestamp that it is expected to get. */
+    private int stepIndex;
+
+    private long stepTimestamp;
 
     private long timestamp;
     private long callCount;
@@ -99,10 +112,10 @@ final class CorrectedRun extends HandlerRun {
                 predictions.input(), steps, output == null ? null : encodings.restoreOutput(output), stopReason);
     }
 
-    /** An earlier release has accepted more values. A failure for that would leave an honest request half done. */
+    /** The code of that time may have accepted the value. A failure for that would leave an honest request half done. */
     @Override
     boolean hasNewRefusal() {
-        return hasRefusedValue && original != null && !original.hasRefusedValue;
+        return hasRefusedValue && (original == null || !original.hasRefusedValue);
     }
 
     private TaskItem.@Nullable OriginalStep findTimedOriginal(int originalIndex) {
@@ -127,10 +140,9 @@ final class CorrectedRun extends HandlerRun {
         timestamp = Math.max(timestamp, timed == null ? 0 : timed.timestamp());
         clock.raiseSleepFloor(
                 index < predictions.sleepFloors().length ? predictions.sleepFloors()[index] : 0);
-        clock.startStep(
-                shift,
-                timed == null ? 0 : timed.timeMillis(),
-                isPredicted ? predictions.timestamps()[index] : timestamp);
+        stepIndex = index;
+        stepTimestamp = isPredicted ? predictions.timestamps()[index] : timestamp;
+        clock.startStep(shift, timed == null ? 0 : timed.timeMillis(), stepTimestamp);
         key.openStep(index, timestamp, timed);
         return key;
     }
@@ -146,7 +158,10 @@ final class CorrectedRun extends HandlerRun {
         if (current.equals(recorded.before()) && argument.equals(recorded.argument())) {
             return recorded.after();
         } else if (!recorded.schema().isEmpty()) {
-            context.code().checkTypes(recorded.operation(), recorded.schema());
+            if (!recorded.schema().equals(context.code().getSchema(recorded.operation()))) {
+                // It throws if the recorded version could have stored another result.
+                context.code().reapplyWithSchema(recorded.operation(), current, argument, recorded.schema());
+            }
             return null;
         }
         var changed = new Op.Apply(
@@ -166,7 +181,19 @@ final class CorrectedRun extends HandlerRun {
 
     @Override
     public long createChildId(String service, String childKey, String handler, long delayMillis) {
+        if (!correspondence.hasOriginalSend(service, childKey, handler, delayMillis) && isRetired(service)) {
+            throw DeploymentHistory.createRefusal(service);
+        }
         return correspondence.takeChildId(service, childKey, handler, delayMillis);
+    }
+
+    private boolean isRetired(String service) {
+        DeploymentHistory history = context.deployments();
+        if (!history.wasEverRetired(service)) {
+            return false;
+        }
+        periods.add(new CodeUse.StepPeriod(stepIndex, history.getPeriod(stepTimestamp)));
+        return history.getServiceState(service, stepTimestamp) == ServiceState.RETIRED;
     }
 
     @Override
@@ -267,6 +294,9 @@ final class CorrectedRun extends HandlerRun {
             wasRejected = before.rejected();
         }
         RecordedOutput rejection = wasRejected ? reply : isSame ? null : findRejection(target, startedCount);
+        if (rejection == null && calleeId < 0 && isRetired(target.service())) {
+            rejection = toReply(DeploymentHistory.createRefusal(target.service()));
+        }
         TaskItem.PredictedReply predicted = repliesByCallee.get(calleeId);
         if (rejection == null && calleeId < 0) {
             predicted = replyGuesser.chooseReply(target, predicted);

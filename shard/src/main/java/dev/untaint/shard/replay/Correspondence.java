@@ -121,6 +121,12 @@ final class Correspondence {
         return StepShift.NO_ORIGINAL;
     }
 
+    /** Returns whether the next such send corresponds to one of the original. */
+    boolean hasOriginalSend(String service, String key, String handler, long delayMillis) {
+        Occurrences sends = getSends(service, key, handler, delayMillis);
+        return sends.count < sends.originalIds.size();
+    }
+
     long takeChildId(String service, String key, String handler, long delayMillis) {
         return takeId(
                 getSends(service, key, handler, delayMillis),

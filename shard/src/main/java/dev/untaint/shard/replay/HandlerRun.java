@@ -52,7 +52,7 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
     /** The last step has stopped with an {@link OutOfMemoryError}. */
     boolean outOfMemory;
 
-    /** A step could not pass a value, because that would not read back. */
+    /** See {@link #onValueRefused}. */
     volatile boolean hasRefusedValue;
 
     private final HandlerInfo info;
@@ -122,6 +122,9 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
         }
         executor = null;
         ended.close();
+        for (Op op : ended.getOps()) {
+            requireCode(!(op instanceof Op.Emit emit) || context.code().hasEffectType(emit.type()));
+        }
         StepException failure = ended.getFailure();
         CallOutput end = failure != null ? failure.toOutput() : StepEnds.findOutput(result, hasOutputs, false);
         hasOutputs |= ended.hasOutputs() || result instanceof StepResult.Call;
@@ -180,13 +183,25 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
             context.checkTarget().accept(target);
             return null;
         } catch (StepException error) {
-            return new RecordedOutput(error.getOutcome(), error.toOutput().body());
+            return toReply(error);
         }
+    }
+
+    static RecordedOutput toReply(StepException error) {
+        return new RecordedOutput(error.getOutcome(), error.toOutput().body());
     }
 
     @Override
     public final boolean hasOperation(String name) {
-        return context.code().hasOperation(name);
+        return requireCode(context.code().hasOperation(name));
+    }
+
+    /** Stops the running step unless {@code isDeployed}, whatever exceptions the handler catches. Returns that. */
+    final boolean requireCode(boolean isDeployed) {
+        if (!isDeployed) {
+            needsOtherVersion = true;
+        }
+        return isDeployed;
     }
 
     @Override

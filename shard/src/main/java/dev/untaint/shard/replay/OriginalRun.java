@@ -10,6 +10,8 @@ import dev.untaint.model.replay.OriginalOutline;
 import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.DeploymentHistory;
+import dev.untaint.model.step.DeploymentHistory.ServiceState;
 import dev.untaint.model.step.Digests;
 import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.KeyView;
@@ -128,6 +130,20 @@ final class OriginalRun extends HandlerRun {
     @Override
     Value repeatOperation(Op.Apply recordedOp, Value current, Value argument) {
         return recordedOp.after();
+    }
+
+    /** A shard learns of a retirement with a delay, so a send that the record has was accepted whatever its time. */
+    @Override
+    public void checkSend(String service, String key, String handler, byte[] childInput) {
+        super.checkSend(service, key, handler, childInput);
+        TaskItem.OriginalStep record = getRecord();
+        long timestamp = Math.max(record.timestamp(), Timestamps.createFirst(record.timeMillis()));
+        if (context.deployments().getServiceState(service, timestamp) == ServiceState.RETIRED
+                && record.ops().stream()
+                        .noneMatch(op ->
+                                op instanceof Op.Send send && send.service().equals(service))) {
+            throw DeploymentHistory.createRefusal(service);
+        }
     }
 
     @Override

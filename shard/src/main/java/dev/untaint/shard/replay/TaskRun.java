@@ -20,7 +20,7 @@ final class TaskRun implements HandlerBatch {
     private final byte[] task;
     private final CarriedWrites carried = new CarriedWrites();
     private final List<byte[]> results = new ArrayList<>();
-    private final Set<CodeStop.Kind> codeStopKinds = EnumSet.noneOf(CodeStop.Kind.class);
+    private final Set<CodeStop.Kind> codeStopKinds = EnumSet.of(CodeStop.Kind.USED_CODE);
     private @Nullable List<byte[]> items;
     private @Nullable ItemRun item;
     private @Nullable CodeRun current;
@@ -91,6 +91,8 @@ final class TaskRun implements HandlerBatch {
             addResult(item.getResult());
             if (item instanceof CallReplay call && call.lacksCode()) {
                 codeStopKinds.add(CodeStop.Kind.MISSING_CODE);
+            } else if (item instanceof CallReplay call && call.hasRunOtherCode()) {
+                codeStopKinds.add(CodeStop.Kind.OTHER_CODE);
             }
             item = null;
         }

@@ -22,7 +22,8 @@ public record RecoveredState(
         Map<Long, Long> watermarks,
         long timestampLimitMillis,
         long attemptWatermark,
-        Map<Long, String> codeVersions) {
+        Map<Long, String> codeVersions,
+        Map<Long, String> startedVersions) {
 
     /** Also deletes what an earlier session has spilled. Only for a task of the {@link StoreWriter}. */
     static RecoveredState read(Store store) {
@@ -36,7 +37,12 @@ public record RecoveredState(
                 readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode),
                 clock.getOrDefault(StoreLayout.CLOCK_LIMIT_MILLIS, 0L),
                 clock.getOrDefault(StoreLayout.CLOCK_ATTEMPT_WATERMARK, 0L),
-                readTable(store, Table.CODE_VERSION, value -> new String(value, StandardCharsets.UTF_8)));
+                readTexts(store, Table.CODE_VERSION),
+                readTexts(store, Table.STARTED_VERSION));
+    }
+
+    private static Map<Long, String> readTexts(Store store, Table table) {
+        return readTable(store, table, value -> new String(value, StandardCharsets.UTF_8));
     }
 
     private static <T> Map<Long, T> readTable(Store store, Table table, Function<byte[], T> decoder) {

@@ -68,8 +68,17 @@ public final class Simulation {
                 events,
                 options,
                 process -> new ProgramService(
-                        calls, sink, process, EnumSet.copyOf(deployedOperations), deployment, heapShortage));
+                        calls,
+                        sink,
+                        process,
+                        EnumSet.copyOf(deployedOperations),
+                        deployment,
+                        deployment.getVersion(),
+                        heapShortage));
         cluster.getDurableState().addListener(calls::onDurable);
+        cluster.getDurableState()
+                .addListener(durable ->
+                        deployment.onDurable(durable, cluster.getDurableState().getTopology()));
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
         responder = new Responder(cluster, administrator);

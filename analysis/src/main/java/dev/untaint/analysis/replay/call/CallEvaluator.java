@@ -19,6 +19,7 @@ import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.OpComparison;
+import dev.untaint.protocol.task.CodeUse;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -233,7 +234,10 @@ final class CallEvaluator {
             schedule = data.invalid ? new StepSchedule(context, data, data.getSteps(data.chosen)) : walk.schedule;
         }
         if (isUnreproduced) {
-            reportUnreproduced(data, !stopsOnlyThisCall || scope.stops.containsKey(data.call));
+            reportUnreproduced(
+                    data,
+                    Objects.requireNonNull(data.executorObstacle).version(),
+                    !stopsOnlyThisCall || scope.stops.containsKey(data.call));
         }
         callees.bindCallees(data, schedule, Math.min(schedule.orders.size(), data.committedCount), permission);
         boolean awaits = data.awaitedCount > 0;
@@ -301,6 +305,10 @@ final class CallEvaluator {
         } else if (walk.result == StepWalk.Result.SLEEPING) {
             scope.sleepers.put(data.call, walk.getNextOrder().timestamp());
         }
+        CodeUse code = data.findCodeUse(walk.execution);
+        if (code != null && walk.stopReason == StopReason.NOT_REPRODUCIBLE) {
+            reportUnreproduced(data, code.version(), true);
+        }
         // A watch replaces the previous one directly, so that an equal one causes no fold and no further evaluation.
         PlacedStep watch = reason == null ? null : walk.createWatch();
         data.truncateSteps(walk.validCount + (watch == null ? 0 : 1), false);
@@ -322,8 +330,7 @@ final class CallEvaluator {
         }
     }
 
-    private void reportUnreproduced(CallData data, boolean stops) {
-        String version = Objects.requireNonNull(data.executorObstacle).version();
+    private void reportUnreproduced(CallData data, String version, boolean stops) {
         scope.outbox.add(new EngineMessage.Unreproduced(
                 data.call.requestId,
                 new HandlerVersion(data.fields.name.service(), data.origin.handler(), version),

@@ -184,6 +184,7 @@ final class Executions {
             data.verified = replyDigest == getReplyDigest(data);
             data.outline = run.outline();
             data.rerun = run.execution() == null ? data.rerun : run.execution();
+            data.codeUse = run.execution() == null ? data.codeUse : run.codeUse();
             data.missCount++;
         }
         scope.store.onChange(data);

@@ -22,6 +22,7 @@ import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.OpComparison;
+import dev.untaint.protocol.task.CodeUse;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +159,12 @@ final class StepWalk {
                 && getNextOrder().timestamp() >= context.cutTimestamp) {
             return Result.SLEEPING;
         }
-        return validCount < schedule.wrongTimeIndex ? null : differ(Difference.Kind.TIME, Ids.NONE);
+        CodeUse code = data.findCodeUse(execution);
+        return validCount < schedule.wrongTimeIndex
+                        && (code == null
+                                || code.isValidAt(validCount, getNextOrder().timestamp()))
+                ? null
+                : differ(Difference.Kind.TIME, Ids.NONE);
     }
 
     /** Returns that of the first step that is not placed. */

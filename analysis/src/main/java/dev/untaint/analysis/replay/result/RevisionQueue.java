@@ -16,6 +16,7 @@ import dev.untaint.model.replay.KeyRevision;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.step.OpComparison;
+import dev.untaint.protocol.task.CodeUse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -182,6 +183,14 @@ public final class RevisionQueue {
             move.pinCandidates()
                     .forEach(pin -> findings.add(
                             new Finding(Finding.Kind.PIN_CANDIDATES, pin.service() + "/" + pin.field(), 1)));
+        }
+        CodeUse code = data.findCodeUse(data.chosen);
+        if (code != null && code.isOtherCode()) {
+            String version = code.version().isEmpty() ? "an unknown version" : "version " + code.version();
+            findings.add(new Finding(
+                    Finding.Kind.OTHER_CODE,
+                    data.fields.name.service() + "/" + data.origin.handler() + " of " + version,
+                    1));
         }
         CallChanges.NewChild child = changes.newChild();
         // No sender binds a child that an operator has released.

@@ -23,6 +23,7 @@ import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.selector.Match;
 import dev.untaint.model.selector.RequestOrigin;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.protocol.task.CodeUse;
 import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class CallData {
             boolean verified,
             ItemResult.@Nullable NotReplayable executorObstacle,
             @Nullable CallExecution rerun,
+            @Nullable CodeUse codeUse,
             int generation,
             int source,
             int sharedCount,
@@ -106,6 +108,9 @@ public final class CallData {
 
     public ItemResult.@Nullable NotReplayable executorObstacle;
     public @Nullable CallExecution rerun;
+
+    /** That of {@link #rerun}. */
+    public @Nullable CodeUse codeUse;
 
     /** That of the time window at the last execution. */
     public int generation;
@@ -250,6 +255,12 @@ public final class CallData {
                                 || (outline != null && Arrays.binarySearch(outline.timedSteps(), stepIndex) >= 0))
                 ? record
                 : null;
+    }
+
+    /** Returns null unless {@code execution} is the rerun, and depends on deployments. */
+    @SuppressWarnings("ReferenceEquality")
+    public @Nullable CodeUse findCodeUse(@Nullable CallExecution execution) {
+        return execution == rerun ? codeUse : null;
     }
 
     public CallRevision.Kind getBaseKind() {
@@ -411,6 +422,7 @@ public final class CallData {
                 verified,
                 executorObstacle,
                 rerun,
+                codeUse,
                 generation,
                 chosen == null ? 0 : chosen == rerun ? 2 : 1,
                 sharedCount,
@@ -439,6 +451,7 @@ public final class CallData {
         verified = packed.verified;
         executorObstacle = packed.executorObstacle;
         rerun = packed.rerun;
+        codeUse = packed.codeUse;
         generation = packed.generation;
         chosen = packed.source == 0 ? null : packed.source == 2 ? rerun : findBaseExecution();
         sharedCount = packed.sharedCount;

@@ -7,6 +7,7 @@ const LABELS_BY_NAME = {
   allow_moved_requests: "Move requests to other keys",
   allow_history_gaps: "Repair despite the lost history",
   allow_legacy_operations: "Repeat the operations of an earlier release",
+  allow_other_code: "Run calls with other code than at their time",
 };
 
 /** Returns one required checkbox for each confirmation, named as in the body of an apply. @param {Api.Summary} summary @returns {Field[]} */

@@ -261,7 +261,7 @@ public final class LayoutEndpoints {
         return switch (change) {
             case LayoutChange.AddGroup(int group) -> "add log group " + group;
             case LayoutChange.AddService added -> "add service " + added.service();
-            case LayoutChange.SetRetired(String service, boolean retired) ->
+            case LayoutChange.SetRetired(String service, boolean retired, long _) ->
                 (retired ? "retire" : "reinstate") + " service " + service;
             case LayoutChange.MoveStream(int shardId, int group) ->
                 "move " + names.get(shardId) + " to log group " + group;

@@ -27,29 +27,36 @@ record ApplyRequest(
         boolean allowMovedRequests,
         boolean allowHistoryGaps,
         boolean allowLegacyOperations,
+        boolean allowOtherCode,
         boolean releaseHeld) {
     static final ApplyRequest EMPTY = Json.MAPPER.readValue("{}", ApplyRequest.class);
 
+    /** If the body has only one of the two bounds, the other follows from the plan. */
     ApplyBound computeBound(Repair repair) {
         boolean isRelative = reviewedRequests != null || reviewedReruns != null || marginPercent != null;
         validateBound(isRelative);
-        if (!isRelative) {
-            return new ApplyBound(
-                    Objects.requireNonNullElse(maxTaintedRequests, Long.MAX_VALUE),
-                    Objects.requireNonNullElse(maxRerunRequests, Long.MAX_VALUE));
+        if (!isRelative && maxTaintedRequests == null && maxRerunRequests == null) {
+            return new ApplyBound(Long.MAX_VALUE, Long.MAX_VALUE);
+        }
+        long rerunBound = Long.MAX_VALUE;
+        if (maxRerunRequests != null) {
+            rerunBound = maxRerunRequests;
+        } else if (repair.kind().replays()) {
+            rerunBound = addMargin(repair, reviewedReruns, TraceCounts::getRerunRequests);
         }
         return new ApplyBound(
-                addMargin(repair, reviewedRequests, TraceCounts::taintedRequests),
-                repair.kind().replays()
-                        ? addMargin(repair, reviewedReruns, TraceCounts::getRerunRequests)
-                        : Long.MAX_VALUE);
+                maxTaintedRequests != null
+                        ? maxTaintedRequests
+                        : addMargin(repair, reviewedRequests, TraceCounts::taintedRequests),
+                rerunBound);
     }
 
     /** Without {@code reviewedCount}, the review is that of the first plan. */
     private long addMargin(Repair repair, @Nullable Long reviewedCount, ToLongFunction<TraceCounts> getCount) {
         Repair.Plan plan = repair.plan();
         if (reviewedCount == null && plan == null) {
-            throw ApiException.createConflict("repair " + repair.id() + " has no plan yet to add margin_percent to");
+            throw ApiException.createConflict(
+                    "repair " + repair.id() + " has no plan yet, from which a missing bound could follow");
         }
         long reviewed = reviewedCount != null
                 ? reviewedCount
@@ -83,6 +90,7 @@ record ApplyRequest(
             case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
             case ALLOW_HISTORY_GAPS -> allowHistoryGaps;
             case ALLOW_LEGACY_OPERATIONS -> allowLegacyOperations;
+            case ALLOW_OTHER_CODE -> allowOtherCode;
         };
     }
 

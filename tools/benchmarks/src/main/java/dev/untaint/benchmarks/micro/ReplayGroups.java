@@ -19,6 +19,7 @@ import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.model.step.Invocation;
@@ -188,7 +189,11 @@ final class ReplayGroups {
         try (NodeEventLoop loop = new NodeEventLoop("replay")) {
             services.forEach(service -> run.executors.put(
                     service.name(),
-                    new ReplayExecutor(new InlineCode(createHost(service, loop)), Limits.DEFAULTS, _ -> {}, _ -> "")));
+                    new ReplayExecutor(
+                            new InlineCode(createHost(service, loop)),
+                            Limits.DEFAULTS,
+                            _ -> {},
+                            () -> DeploymentHistory.EMPTY)));
             return run.measurePass();
         } finally {
             run.groups.forEach(group -> group.pool.close());

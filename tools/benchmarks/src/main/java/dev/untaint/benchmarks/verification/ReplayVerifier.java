@@ -189,7 +189,7 @@ final class ReplayVerifier {
                     case KEEPS_PINNED_WRITE -> ApplyOption.KEEP_PINNED_WRITES;
                     case COMPENSATES_EFFECT -> ApplyOption.ALLOW_COMPENSATIONS;
                     case MOVES_REQUEST -> ApplyOption.ALLOW_MOVED_REQUESTS;
-                    case RUNS_OTHER_CODE -> ApplyOption.ALLOW_MOVED_REQUESTS;
+                    case RUNS_OTHER_CODE -> ApplyOption.ALLOW_OTHER_CODE;
                 })
                 .collect(Collectors.toSet());
         if (!expectedOptions.equals(Set.copyOf(status.listRequiredConfirmations()))) {

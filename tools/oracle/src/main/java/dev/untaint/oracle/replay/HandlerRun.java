@@ -40,6 +40,9 @@ final class HandlerRun implements AutoCloseable {
         StepAccess step = new StepAccess(overlay, ids, timeMillis, replies, fieldLimit);
         if (order != null) {
             step.setSendRefusals(target -> application.findRefusal(target, order));
+        } else if (trace.reply != null && application.isRefusal(trace.reply)) {
+            // A step whose only action is a refused send has no timestamp.
+            step.setSendRefusals(_ -> trace.reply);
         }
         return step.runHandler(handler);
     }

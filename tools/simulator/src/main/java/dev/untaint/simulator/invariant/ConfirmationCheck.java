@@ -52,7 +52,7 @@ record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
             case KEEPS_PINNED_WRITE -> Confirmation.KEEP_PINNED_WRITES;
             case COMPENSATES_EFFECT -> Confirmation.ALLOW_COMPENSATIONS;
             case MOVES_REQUEST -> Confirmation.ALLOW_MOVED_REQUESTS;
-            case RUNS_OTHER_CODE -> Confirmation.valueOf("ALLOW_OTHER_CODE");
+            case RUNS_OTHER_CODE -> Confirmation.ALLOW_OTHER_CODE;
         };
     }
 

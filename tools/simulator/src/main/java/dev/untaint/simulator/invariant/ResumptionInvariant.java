@@ -141,7 +141,7 @@ final class ResumptionInvariant implements Invariant {
                 switch (instruction) {
                     case Instruction.Compute _, Instruction.Load _, Instruction.Reduce _, Instruction.ReadInput _ -> {}
                     case Instruction.Sleep _ -> stepIndex++;
-                    case Instruction.Choose _, Instruction.IfUpgraded _ ->
+                    case Instruction.Choose _, Instruction.IfUpgraded _, Instruction.EmitRemovedType _ ->
                         throw new IllegalArgumentException("cannot follow " + instruction);
                     case Instruction.Return _ -> {
                         return true;

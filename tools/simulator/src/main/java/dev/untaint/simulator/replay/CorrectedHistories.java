@@ -211,7 +211,7 @@ public final class CorrectedHistories {
 
     /** Returns false if the request has not ended, or provably lacks the record of a step of its programs. */
     public boolean isComplete(long requestId) {
-        return oracle.isComplete(requestId, createApplication.apply(deployment.getVersion()));
+        return oracle.isComplete(requestId, createApplication.apply(SimulatedApplication.ALL_VERSIONS));
     }
 
     private static void logEpoch(EventQueue events, Epoch epoch) {

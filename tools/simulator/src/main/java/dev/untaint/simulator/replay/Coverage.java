@@ -20,7 +20,7 @@ public final class Coverage {
     private final Map<String, Long> counts = new TreeMap<>();
 
     private Coverage() {
-        EnumSet.complementOf(EnumSet.of(Risk.RUNS_OTHER_CODE)).forEach(risk -> addCount("risk " + risk, 0));
+        EnumSet.allOf(Risk.class).forEach(risk -> addCount("risk " + risk, 0));
         // Only an accepted loss leads to that kind, and the runs that an oracle checks have none.
         EnumSet.complementOf(EnumSet.of(RepairKind.REAPPLY)).forEach(kind -> addCount("engine " + kind, 0));
         EnumSet.complementOf(EnumSet.of(Status.UNCHANGED)).forEach(status -> addCount("effect " + status, 0));

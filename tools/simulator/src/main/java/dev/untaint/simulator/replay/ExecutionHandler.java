@@ -9,10 +9,12 @@ import dev.untaint.model.step.StepContext;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.oracle.replay.Action;
 import dev.untaint.oracle.replay.Handler;
+import dev.untaint.oracle.replay.MissingCodeException;
 import dev.untaint.oracle.replay.Reply;
 import dev.untaint.oracle.replay.StepAccess;
 import dev.untaint.oracle.replay.StepEnd;
 import dev.untaint.oracle.replay.Target;
+import dev.untaint.simulator.workload.Instruction;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.NavigableMap;
@@ -112,6 +114,9 @@ public record ExecutionHandler(Execution execution) implements Handler {
 
         @Override
         public long emit(String type, byte[] payload, long delayMillis) {
+            if (type.equals(Instruction.EmitRemovedType.TYPE)) {
+                throw new MissingCodeException("the service has no effect type " + type);
+            }
             return step.emit(type, RecordConverter.convertBytes(payload), delayMillis);
         }
 

@@ -3,6 +3,7 @@ package dev.untaint.simulator.replay;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.oracle.replay.RecordedStep;
 import dev.untaint.oracle.replay.Request;
 import dev.untaint.simulator.cluster.DurableRecord;
@@ -21,7 +22,11 @@ final class OriginalRecords {
     private final Map<Long, RequestInfo> requests = new HashMap<>();
     private final Map<String, TraceId> traceIds = new HashMap<>();
 
+    /** The last layout. */
+    final Topology topology;
+
     OriginalRecords(DurableState state) {
+        topology = state.getTopology();
         SentChild.listAll(state).forEach(child -> requests.put(child.request().id(), child.request()));
         for (DurableRecord durable : state.getRecords()) {
             if (durable.record() instanceof StreamRecord.Step step) {

@@ -1,29 +1,42 @@
 package dev.untaint.simulator.replay;
 
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.CallId;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.replay.DerivedIds;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.Digests;
 import dev.untaint.model.step.Invocation;
 import dev.untaint.model.step.Limits;
+import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.oracle.replay.Application;
 import dev.untaint.oracle.replay.CallSite;
 import dev.untaint.oracle.replay.Handler;
 import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.Order;
+import dev.untaint.oracle.replay.Reply;
 import dev.untaint.oracle.replay.Target;
+import dev.untaint.oracle.replay.Versions;
 import dev.untaint.simulator.workload.CallRegistry;
 import dev.untaint.simulator.workload.Deployment;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.ProgramInterpreter;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One version of the simulated services' code, for the oracle. */
 record SimulatedApplication(
         CallRegistry registry, Deployment deployment, int version, Limits limits, OriginalRecords records)
         implements Application {
+    /** Stands for code that has every version, so that it reproduces each complete record. */
+    static final int ALL_VERSIONS = -1;
+
     @Override
     public boolean isReplayable(Target root) {
         return deployment.isReplayable(root.handler());
@@ -40,23 +53,70 @@ record SimulatedApplication(
                 call.target().handler(),
                 input.bytes(),
                 Objects.requireNonNullElse(call.originalSeed(), Digests.deriveSeed(request.id(), path)));
-        return new ExecutionHandler(new ProgramInterpreter(registry, version, invocation));
+        int revision = Objects.requireNonNull(deployment.findRevision(version, invocation.handler()));
+        return new ExecutionHandler(new ProgramInterpreter(registry, revision, invocation));
     }
 
     @Override
     public List<Code> listVersions(CallSite call, Order order) {
+        String handler = call.target().handler();
+        if (version == ALL_VERSIONS) {
+            return IntStream.rangeClosed(0, deployment.getVersion())
+                    .filter(other -> deployment.findRevision(other, handler) != null)
+                    .mapToObj(other -> new Code(withVersion(other), true, false))
+                    .toList();
+        }
+        List<Versions.Registered> registered = new ArrayList<>();
+        for (int earlier : deployment.listEarlierVersions(version)) {
+            registered.add(registerVersion(earlier, deployment.registersHandler(earlier, handler)));
+        }
+        registered.add(registerVersion(version, deployment.findRevision(version, handler) != null));
+        Key key = call.target().key();
+        NavigableMap<Long, String> recorded =
+                deployment.listRecordedVersions(new ServiceKey(key.service(), key.name()));
+        recorded.put(Long.MIN_VALUE, DeploymentHistory.UNKNOWN_VERSION);
+        Integer executed = call.originalPath() == null
+                ? null
+                : deployment.findExecutedVersion(new CallId(call.request().id(), call.originalPath()));
+        return new Versions(List.copyOf(recorded.values()), registered)
+                .listCode(
+                        executed != null
+                                ? Deployment.formatVersion(executed)
+                                : recorded.floorEntry(order.timestamp()).getValue());
+    }
 
-        return Stream.concat(Stream.of(version), deployment.listEarlierVersions(version).reversed().stream())
-                .map(other -> new Code(
-                        new SimulatedApplication(registry, deployment, other, limits, records),
-                        false,
-                        other == version))
-                .toList();
+    private Versions.Registered registerVersion(int other, boolean hasHandler) {
+        return new Versions.Registered(Deployment.formatVersion(other), hasHandler ? withVersion(other) : null);
+    }
+
+    private Application withVersion(int other) {
+        return new SimulatedApplication(registry, deployment, other, limits, records);
     }
 
     @Override
     public long deriveWakeTimestamp(long predecessor, long durationMillis, long requestId) {
         return Timestamps.deriveWakeup(predecessor, durationMillis, requestId);
+    }
+
+    @Override
+    public @Nullable Reply findRefusal(Target target, Order order) {
+        String service = target.key().service();
+        boolean isRetired = false;
+        for (LayoutChange change : records.topology.getChanges()) {
+            if (change instanceof LayoutChange.SetRetired(String name, boolean retired, long timeMillis)
+                    && name.equals(service)
+                    && timeMillis <= Timestamps.getTimeMillis(order.timestamp())) {
+                isRetired = retired;
+            }
+        }
+        return isRetired ? Reply.ofFailure(Reply.Status.INVALID_REQUEST, "service " + service + " is retired") : null;
+    }
+
+    @Override
+    public boolean isRefusal(Reply reply) {
+        return reply.status() == Reply.Status.INVALID_REQUEST
+                && reply.body() != null
+                && new String(reply.body().bytes(), StandardCharsets.UTF_8).endsWith(" is retired");
     }
 
     @Override

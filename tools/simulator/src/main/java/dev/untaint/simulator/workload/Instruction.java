@@ -56,7 +56,12 @@ public sealed interface Instruction {
     /** Runs the option whose index is the register, modulo their number. */
     record Choose(List<List<Instruction>> options) implements Instruction {}
 
-    /** Runs {@code instruction} only in an upgraded version of the code, and then restores the register. */
+    /** Emits a type that no version has, which fails a live call. */
+    record EmitRemovedType() implements Instruction {
+        public static final String TYPE = "removed";
+    }
+
+    /** Runs {@code instruction} only in an odd revision of its handler, and then restores the register. */
     record IfUpgraded(Instruction instruction) implements Instruction {}
 
     /** Adds the register to the value, delta, argument or threshold, or appends it to the payload. */

@@ -8,6 +8,12 @@ public record Program(ServiceKey target, boolean isQuery, List<Instruction> inst
     static final String COMMAND_HANDLER = "command";
     static final String UNREPLAYABLE_HANDLER = "unreplayable";
 
+    /** A query handler that some versions lack. */
+    static final String REMOVABLE_HANDLER = "removable";
+
+    static final List<String> HANDLERS =
+            List.of(QUERY_HANDLER, REMOVABLE_HANDLER, COMMAND_HANDLER, UNREPLAYABLE_HANDLER);
+
     public Program(ServiceKey target, boolean isQuery, List<Instruction> instructions) {
         this(target, isQuery, instructions, true);
     }
@@ -20,12 +26,15 @@ public record Program(ServiceKey target, boolean isQuery, List<Instruction> inst
         return new Program(target, true, List.of(instructions));
     }
 
-    /** Returns a copy whose handler is not resubmittable. */
+    /** Returns a copy whose handler is not resubmittable, or for a query, the removable one. */
     public Program withoutReplay() {
         return new Program(target, isQuery, instructions, false);
     }
 
     String getHandler() {
-        return isQuery ? QUERY_HANDLER : isReplayable ? COMMAND_HANDLER : UNREPLAYABLE_HANDLER;
+        if (isQuery) {
+            return isReplayable ? QUERY_HANDLER : REMOVABLE_HANDLER;
+        }
+        return isReplayable ? COMMAND_HANDLER : UNREPLAYABLE_HANDLER;
     }
 }

@@ -32,11 +32,11 @@ final class ProgramExecution extends ProgramInterpreter {
 
     ProgramExecution(
             CallRegistry registry,
-            int version,
+            int revision,
             SimulatedProcess process,
             HeapShortage heapShortage,
             Invocation invocation) {
-        super(registry, version, invocation);
+        super(registry, revision, invocation);
         this.process = process;
         this.heapShortage = heapShortage;
         executionNumber = registry.createExecutionNumber();
@@ -104,6 +104,9 @@ final class ProgramExecution extends ProgramInterpreter {
         if (!isRead && step.needsConfirmations()) {
             instructions.addFirst(instruction);
             return new StepResult.AwaitConfirmations();
+        }
+        if (instruction instanceof Instruction.EmitRemovedType) {
+            return new StepResult.Fail(Outcome.HANDLER_FAILED, "the service has no such effect type");
         }
         return heapShortage.observeErrors(getCurrentStep(), () -> {
             StepResult error = heapShortage.drawHandlerError();

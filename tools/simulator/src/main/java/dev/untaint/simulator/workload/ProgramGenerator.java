@@ -105,6 +105,17 @@ public final class ProgramGenerator {
                 : prependInstruction(new Instruction.Call(List.of(program), true), drawProgram(false));
     }
 
+    /** Returns a command whose read decides whether it emits a removed type, or calls a handler that may be removed. */
+    Program drawCommandWithRemovedCode(boolean callsHandler) {
+        Instruction use = callsHandler
+                ? new Instruction.Call(List.of(drawProgram(true, 1).withoutReplay()), true)
+                : new Instruction.EmitRemovedType();
+        return Program.createCommand(
+                events.drawElement(keys),
+                drawInstruction(Kind.GET, false, 0),
+                new Instruction.Choose(List.of(List.of(), List.of(drawInstruction(Kind.ADD, false, 0), use))));
+    }
+
     /** Returns a command whose child reads and emits, and then sleeps so long that a cutover may abort it. */
     public Program drawSlowSender() {
         List<Instruction> instructions = new ArrayList<>(drawProgram(false, 2).instructions());
@@ -179,7 +190,10 @@ public final class ProgramGenerator {
         }
         instructions.addAll(drawInstructions(random.nextInt(MAX_INSTRUCTIONS) + 1, isQuery, depth));
         return new Program(
-                events.drawElement(keys), isQuery, instructions, !events.drawBoolean(dependenceProbability / 10));
+                events.drawElement(keys),
+                isQuery,
+                instructions,
+                isQuery || !events.drawBoolean(dependenceProbability / 10));
     }
 
     private List<Instruction> drawInstructions(int count, boolean isQuery, int depth) {

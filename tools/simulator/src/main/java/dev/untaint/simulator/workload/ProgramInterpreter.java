@@ -30,7 +30,7 @@ public class ProgramInterpreter implements Execution {
     final Program program;
     final Deque<Instruction> instructions;
 
-    private final int version;
+    private final int revision;
     private final RandomGenerator random;
     private long register;
     private long lastId;
@@ -39,8 +39,9 @@ public class ProgramInterpreter implements Execution {
 
     private boolean ignoresFailures;
 
-    public ProgramInterpreter(CallRegistry registry, int version, Invocation invocation) {
-        this.version = version;
+    /** See {@link Deployment.Version#revisions}. */
+    public ProgramInterpreter(CallRegistry registry, int revision, Invocation invocation) {
+        this.revision = revision;
         this.registry = registry;
 
         this.invocation = invocation;
@@ -111,6 +112,8 @@ public class ProgramInterpreter implements Execution {
             lastId = step.send(child.target().service(), child.target().key(), child.getHandler(), input, delayMillis);
         } else if (instruction instanceof Instruction.Emit(EffectType type, long delayMillis, String payload)) {
             lastId = step.emit(type.name(), payload.getBytes(StandardCharsets.UTF_8), delayMillis);
+        } else if (instruction instanceof Instruction.EmitRemovedType) {
+            step.emit(Instruction.EmitRemovedType.TYPE, new byte[0], 0);
         } else if (instruction instanceof Instruction.FieldAccess access) {
             Object result = accessField(access, step);
             register += toNumber(result);
@@ -155,7 +158,7 @@ public class ProgramInterpreter implements Execution {
                 return new StepResult.Fail(Outcome.HANDLER_FAILED, "the program fails");
             }
 
-            case Instruction.FieldAccess _, Instruction.Send _, Instruction.Emit _ -> {
+            case Instruction.FieldAccess _, Instruction.Send _, Instruction.Emit _, Instruction.EmitRemovedType _ -> {
                 return executeOp(instruction, step);
             }
             case Instruction.Return _ -> {
@@ -165,7 +168,7 @@ public class ProgramInterpreter implements Execution {
             case Instruction.Choose(var options) ->
                 options.get(Math.floorMod(register, options.size())).reversed().forEach(instructions::addFirst);
             case Instruction.IfUpgraded(Instruction inner) -> {
-                if (version > 0) {
+                if (revision % 2 == 1) {
                     instructions.addFirst(new Instruction.Load(register));
                     instructions.addFirst(inner);
                 }
@@ -220,8 +223,9 @@ public class ProgramInterpreter implements Execution {
         };
     }
 
+    /** Revisions differ only for some values, so one may reproduce a call and still correct it differently. */
     private StepResult createReturn() {
-        return new StepResult.Return(encodeOutput(register));
+        return new StepResult.Return(encodeOutput(register % 4 == 1 ? register + revision : register));
     }
 
     private CallTarget createTarget(Program callee) {

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.model.record.CallId;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
@@ -15,6 +16,7 @@ import dev.untaint.model.step.StepDriver;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,52 +29,75 @@ public record ProgramService(
         SimulatedProcess process,
         Set<ServiceOperation> operations,
         Deployment deployment,
+        int version,
         HeapShortage heapShortage)
         implements ServiceCode {
     private record EarlierCode(ProgramService service, int version) implements HandlerCode {
         @Override
         public String getVersion() {
-            return "v" + version;
+            return Deployment.formatVersion(version);
         }
 
         @Override
         public @Nullable HandlerInfo findHandler(String name) {
-            return service.findHandler(name);
+            return service.deployment.registersHandler(version, name) ? service.describeHandler(name) : null;
         }
 
         @Override
         public void runHandler(Invocation invocation, StepDriver driver) {
-            driver.runExecution(new ProgramInterpreter(service.registry, version, invocation));
+            driver.runExecution(
+                    new ProgramInterpreter(service.registry, service.getRevision(version, invocation), invocation));
         }
     }
 
     @Override
+    public String getVersion() {
+        return Deployment.formatVersion(version);
+    }
+
+    @Override
     public List<HandlerCode> listEarlierVersions() {
-        return deployment.listEarlierVersions(deployment.getVersion()).stream()
-                .<HandlerCode>map(version -> new EarlierCode(this, version))
+        return deployment.listEarlierVersions(version).stream()
+                .<HandlerCode>map(earlier -> new EarlierCode(this, earlier))
                 .toList();
     }
 
     @Override
     public @Nullable HandlerInfo findHandler(String name) {
+        return deployment.findRevision(version, name) == null ? null : describeHandler(name);
+    }
+
+    private int getRevision(int codeVersion, Invocation invocation) {
+        return Objects.requireNonNull(deployment.findRevision(codeVersion, invocation.handler()));
+    }
+
+    private @Nullable HandlerInfo describeHandler(String name) {
         if (process.isOutdated() && name.equals(Program.COMMAND_HANDLER)) {
             return null;
         }
-        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, deployment.isReplayable(name));
+        return new HandlerInfo(
+                name.equals(Program.QUERY_HANDLER) || name.equals(Program.REMOVABLE_HANDLER),
+                true,
+                deployment.isReplayable(name));
     }
 
     @Override
     public CodeDigests getDigests() {
         return new CodeDigests(
                 !process.isOutdated() && deployment.isReplayable(Program.COMMAND_HANDLER) ? 1 : 0,
-                2L * deployment.getVersion() + (process.isOutdated() ? 1 : 0),
+                2L * version + (process.isOutdated() ? 1 : 0),
                 List.copyOf(getReconciledTypes()),
                 deployment.getCompensatedTypes());
     }
 
     @Override
     public Execution createExecution(Invocation invocation) {
-        return new ProgramExecution(registry, deployment.getVersion(), process, heapShortage, invocation);
+        deployment.addExecution(
+                new CallId(invocation.request().id(), invocation.callPath()),
+                new ServiceKey(
+                        registry.decodeProgram(invocation.input()).target().service(), invocation.key()),
+                version);
+        return new ProgramExecution(registry, getRevision(version, invocation), process, heapShortage, invocation);
     }
 
     @Override
@@ -82,7 +107,7 @@ public record ProgramService(
 
     @Override
     public void runHandler(Invocation invocation, StepDriver driver) {
-        driver.runExecution(new ProgramInterpreter(registry, deployment.getVersion(), invocation) {
+        driver.runExecution(new ProgramInterpreter(registry, getRevision(version, invocation), invocation) {
             @Override
             @Nullable StepResult executeOp(Instruction instruction, StepContext step) {
                 StepResult error = heapShortage.drawHandlerError();
@@ -130,7 +155,7 @@ public record ProgramService(
 
     @Override
     public boolean hasEffectType(String type) {
-        return !process.isOutdated();
+        return !process.isOutdated() && !type.equals(Instruction.EmitRemovedType.TYPE);
     }
 
     @Override

@@ -63,7 +63,7 @@ public final class RandomWorkload {
                         generator::drawSleepingCommand)
                 .filter(_ -> deployment != null && events.drawBoolean(0.35))
                 .toList();
-        divergenceProbability = deployment == null ? 0 : events.drawElement(List.of(0.0, 0.0, 0.2));
+        divergenceProbability = deployment == null ? 0 : events.drawElement(List.of(0.0, 0.0, 0.4));
         keyProbability = events.drawElement(List.of(0.0, 0.1, 0.5));
         forgeryProbability = events.getRandom().nextDouble(0.03, 0.4);
     }
@@ -125,7 +125,10 @@ public final class RandomWorkload {
     private void submitRequest() {
         if (events.drawBoolean(divergenceProbability)) {
             // It could not be resumed after an upgrade, so it has no idempotency key.
-            submitAttempt("user", generator.drawDivergingCommand(), null);
+            Program program = replays == null || events.drawBoolean(0.5)
+                    ? generator.drawDivergingCommand()
+                    : generator.drawCommandWithRemovedCode(replays.hasRemovableHandler() && events.drawBoolean(0.8));
+            submitAttempt("user", program, null);
         } else {
             submitProgram(
                     !specialCommands.isEmpty() && events.drawBoolean(0.5)

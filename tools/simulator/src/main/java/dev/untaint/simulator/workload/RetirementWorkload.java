@@ -68,7 +68,7 @@ public final class RetirementWorkload {
     /** The coordinator refuses the change during a transfer, and a repetition after a lost response. */
     private void setRetired(boolean isRetired, Runnable onFollowed) {
         var change = new LayoutChange.SetRetired(key.service(), isRetired);
-        if (!cluster.getDurableState().getTopology().getChanges().contains(change)) {
+        if (cluster.getDurableState().getTopology().isRetired(key.service()) != isRetired) {
             administrator.submit(
                     new MetadataCommand.ChangeLayout(change),
                     _ -> events.schedule(RETRY_MICROS, () -> setRetired(isRetired, onFollowed)));
