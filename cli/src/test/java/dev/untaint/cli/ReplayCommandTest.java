@@ -157,8 +157,18 @@ class ReplayCommandTest {
     }
 
     private void verifyPinnedPlan() {
-        assertThat(runRepair("plan", "--principal", "mallory", "--replay", "--pin", "shop/order_number")
+        assertThat(runRepair(
+                                "plan",
+                                "--principal",
+                                "mallory",
+                                "--replay",
+                                "--pin",
+                                "shop/order_number",
+                                "--pin",
+                                "shop/ordernumber")
                         .requireSuccess())
+                .containsOnlyOnce("no removed request writes the pinned field")
+                .contains("the pinned field \"shop/ordernumber\"")
                 .contains(
                         "Honest requests: 2 kept, 1 of them corrected; 1 lost",
                         "Responses that would have differed: none")
@@ -169,6 +179,9 @@ class ReplayCommandTest {
     private void verifyRefusals(TestCluster cluster) throws InterruptedException, IOException {
         assertThat(runRepair("plan", "--principal", "mallory", "--pin", "rate").requireFailure())
                 .contains("SERVICE/FIELD");
+        assertThat(runRepair("plan", "--principal", "mallory", "--pin", "shop/rate, ledger/balance")
+                        .requireFailure())
+                .contains("names several fields");
         assertThat(runRepair("plan", "--principal", "mallory", "--pin", "shops/rate")
                         .requireFailure())
                 .contains("service shops does not exist");

@@ -1,10 +1,10 @@
 package dev.untaint.testkit;
 
-import dev.untaint.client.RepairRequest;
-import dev.untaint.client.ApplyOption;
-import dev.untaint.client.ApplyBound;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApplyBound;
+import dev.untaint.client.ApplyOption;
 import dev.untaint.client.CallResponse;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterSpec;

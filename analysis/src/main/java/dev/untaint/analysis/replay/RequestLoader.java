@@ -64,7 +64,8 @@ final class RequestLoader {
         marks = !context.job.setup().kind().hasTarget();
         // A child that an earlier replay does not send may be sent again, so the search must not skip it.
         markedContext = new TraceContext(
-                new TraceJob(job.selector(), job.epoch(), List.of(), 0, 0, Long.MAX_VALUE, false, job.scope(), false),
+                new TraceJob(job.selector(), job.epoch(), List.of(), 0, 0, Long.MAX_VALUE, false, job.scope(), false)
+                        .withPins(context.job.pins()),
                 context.history,
                 context.topology);
         retention = new RetentionCheck(job);
@@ -84,6 +85,11 @@ final class RequestLoader {
 
     boolean hasLookups() {
         return !changedIds.isEmpty() || !callerSearches.isEmpty() || consequences.hasLookups();
+    }
+
+    /** See {@link MarkedSearch#getPinnedWriteCount}. */
+    long getPinnedWriteCount() {
+        return markedSearch.getPinnedWriteCount();
     }
 
     boolean isSearchingMarked() {
@@ -186,7 +192,7 @@ final class RequestLoader {
             consequences.addEmitter(cause.requestId());
         }
         if (marks && view.isStep()) {
-            markedSearch.checkStep(shard.id(), view, offset);
+            markedSearch.checkStepAndPins(view, offset, shard.id());
         }
         if (isKnown || partition.scope.store.findKey(shard.service(), key) != null) {
             partition.tailOffsets.add(offset);

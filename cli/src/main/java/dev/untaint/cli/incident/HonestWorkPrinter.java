@@ -3,6 +3,7 @@ package dev.untaint.cli.incident;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.RepairStatus;
 import java.io.PrintWriter;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Prints what a repair does to honest requests, from the section {@code honest} of its summary. */
@@ -25,7 +26,25 @@ record HonestWorkPrinter(ConnectionOptions options, ReportTables tables, RepairS
                 TerminalText.printLine(out, 0, describeReplayable());
             }
         }
+        printUnusedPins();
         tables.printGaps("these counts may be incomplete", honest);
+    }
+
+    private void printUnusedPins() {
+        List<String> usedPins = honest.path("pinned_writes")
+                .valueStream()
+                .map(count -> count.path("service").asString() + "/"
+                        + count.path("field").asString())
+                .toList();
+        for (JsonNode pin : status.json().path("pins")) {
+            if (!status.isDone() && !usedPins.contains(pin.asString())) {
+                TerminalText.printLine(
+                        options.getOut(),
+                        0,
+                        "Warning: no removed request writes the pinned field %s. Check its name before you apply."
+                                .formatted(pin));
+            }
+        }
     }
 
     private String describeReplayable() {

@@ -62,9 +62,7 @@ public final class TaskRunner {
     private void startTask(int leaderNodeId, StreamMessage.RunTask task) {
         TaskId id = new TaskId(task.runId(), task.taskId());
         int taskBytes = task.content().length;
-        if (runningIds.size() < MAX_RUNNING_TASKS
-                && runningBytes < MAX_RUNNING_BYTES
-                && runningIds.add(id)) {
+        if (runningIds.size() < MAX_RUNNING_TASKS && runningBytes < MAX_RUNNING_BYTES && runningIds.add(id)) {
             runningBytes += taskBytes;
             Consumer<StreamMessage.TaskResult> onResult = session.guard(result -> {
                 runningIds.remove(id);

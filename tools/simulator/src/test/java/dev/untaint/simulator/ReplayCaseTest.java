@@ -40,6 +40,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases that define a replay, through shards, log groups and the coordinator. Each also checks all promises. */
@@ -162,6 +163,17 @@ class ReplayCaseTest {
         assertThat(List.of(attempt, retry)).map(this::isRemoved).containsExactly(true, isPinned);
         assertThat(listPairings()).containsExactly(isPinned ? "IRREVERSIBLE" : "UNCHANGED 5");
         assertThat(listExecutedPayloads()).containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REMOVE", "REPLAY"})
+    void markingARemovedRequestWithAPinnedWriteNeedsAConfirmation(RepairKind kind) {
+        scenario.runCommand(FORGER, B, put("rate", 99));
+        scenario.runCommand("eve", B, new Instruction.Get("rate"), plusRegister(set(0)));
+        assertThat(getConfirmations(replay(listPins(true)))).isEmpty();
+
+        assertThat(getConfirmations(scenario.runRepair(kind, "eve"))).containsExactly(Confirmation.KEEP_PINNED_WRITES);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(99));
     }
 
     /** B's field is 1 for an expired order, and 2 for a paid one. */

@@ -111,7 +111,7 @@ public final class MarkedSearch {
         termIndex = context.job.frozen() ? terms.size() : 0;
     }
 
-    /** Returns the number of the marked requests' writes to pinned fields. */
+    /** Returns the number of the marked requests' writes to pinned fields, also of those that are removed already. */
     public long getPinnedWriteCount() {
         return pinnedWriteCount;
     }
@@ -208,13 +208,11 @@ public final class MarkedSearch {
     }
 
     /** Calls {@link #checkStep}, and counts the pinned writes of a marked step. */
-    void checkStepAndPins(RecordView step, long offset, int shardId) {
+    public void checkStepAndPins(RecordView step, long offset, int shardId) {
         int count = checkStep(shardId, step, offset)
                 ? context.pinnedFields.countWrites(context.getServiceHash(shardId), step)
                 : 0;
-        if (count > 0
-                && context.earlierClosures.findRemovalEpoch(step.getRequestId(), offset) == FoldState.SURVIVES
-                && pinnedWriteOffsets.add(offset)) {
+        if (count > 0 && pinnedWriteOffsets.add(offset)) {
             pinnedWriteCount += count;
         }
     }

@@ -91,11 +91,16 @@ export function renderHonestRequests(honest, path) {
   );
 }
 
-/** @param {Api.Summary} summary @param {string} path */
-export function renderPinNotices({ honest_requests: honest, committed }, path) {
+/** @param {Api.Summary & {repair: Api.Repair}} summary @param {string} path */
+export function renderPinNotices({ honest_requests: honest, committed, repair }, path) {
+  const usedPins = honest?.pinned_writes.map(({ service, field }) => `${service}/${field}`);
+  const unusedPins = committed || !usedPins ? [] : (repair.pins ?? []).filter((name) => !usedPins.includes(name));
   const markedWrites = honest?.pinned_writes.filter((count) => count.marked) ?? [];
   const pin = committed ? null : honest?.proposed_pin;
   return [
+    unusedPins.map((name) =>
+      createNotice("warning", "No removed request writes the pinned field ", renderText(name), ". Check its name."),
+    ),
     markedWrites.map(({ service, field, writes }) =>
       createNotice(
         "warning",

@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -42,6 +44,10 @@ public final class PlanEndpoints {
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1024;
     private static final int MAX_PINS = 100;
     private static final int MAX_PIN_LENGTH = 2_048;
+
+    /** A field's name can have any character, so only a separator before a service's name shows a list of pins. */
+    private static final Pattern NEXT_PIN = Pattern.compile("[,;\\s]([^,;\\s/]+)/");
+
     private static final Duration RESOLUTION_TIMEOUT = Duration.ofMinutes(2);
 
     /** Absent members are left out of the digest, so that it equals the one that an earlier release has stored. */
@@ -241,6 +247,12 @@ public final class PlanEndpoints {
             throw ApiException.createInvalid("a pin must be SERVICE/FIELD, but is " + text);
         }
         services.checkService(names[0]);
+        Matcher next = NEXT_PIN.matcher(names[1]);
+        while (next.find()) {
+            if (services.getTopology().hasService(next.group(1))) {
+                throw ApiException.createInvalid("the pin " + text + " names several fields; give each as its own pin");
+            }
+        }
         return new Pin(names[0], names[1]);
     }
 }

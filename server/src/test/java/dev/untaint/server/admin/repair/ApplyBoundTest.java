@@ -32,7 +32,8 @@ class ApplyBoundTest {
         assertThat(computeBound("{\"reviewed_requests\": 20}")).isEqualTo(new ApplyBound(120, 15_000));
         assertThat(computeBound("{\"reviewed_reruns\": 6000, \"margin_percent\": 10}"))
                 .isEqualTo(new ApplyBound(11, 6_600));
-        assertThat(computeBound("{\"max_rerun_requests\": 7}")).isEqualTo(new ApplyBound(Long.MAX_VALUE, 7));
+        assertThat(computeBound("{\"max_rerun_requests\": 7}")).isEqualTo(new ApplyBound(110, 7));
+        assertThat(computeBound("{\"max_tainted_requests\": 7}")).isEqualTo(new ApplyBound(7, 15_000));
         assertThatThrownBy(() -> computeBound("{\"max_rerun_requests\": 7, \"reviewed_requests\": 1}"))
                 .hasMessageContaining("give one bound");
         assertThatThrownBy(() -> computeBound("{\"reviewed_reruns\": -1}")).hasMessageContaining("negative");

@@ -152,7 +152,7 @@ public final class ReplayOracle {
         outbox.addCutover(claim.cutoverTimestamp());
         Pass.Setup setup = createSetup(claim);
         Set<RepairResult.PinnedField> markedWrites = setup.pinnedWrites().stream()
-                .filter(pinned -> claim.isMarked().test(pinned.request()) && !removed.contains(pinned.request()))
+                .filter(pinned -> claim.isMarked().test(pinned.request()))
                 .map(pinned -> new RepairResult.PinnedField(
                         pinned.request().id(), pinned.key(), pinned.write().field()))
                 .collect(Collectors.toSet());
