@@ -7,7 +7,8 @@ Each got 200, and the member that only the later version has read as 0 afterward
 
 **Cause.** The check for an object that disappears while another of its class is constructed looked at one write, and took equal objects for one.
 
-**Fix.** It counts objects, and covers all writes, arguments and deletions of a step. A deletion before the copy stays the documented way to drop members.
+**Fix.** It counts objects, and covers all writes, arguments and deletions of a step. A `set` of the field that the step has deleted stays the documented way to drop members.
+The first version let any copy after a deletion pass, and a second test of the fix lost a member that way.
 A refusal in a later step could not help, since the earlier one is committed.
 
 **Cost.** Only calls that have read an unknown member do more work.

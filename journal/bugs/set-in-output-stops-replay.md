@@ -15,3 +15,6 @@ A rule that sorts only sets with unstable hashes was rejected: it cannot see thr
 **Open.** A request that 0.3.0 has recorded with an order that no later JVM repeats still stops, and is listed.
 
 **Tests.** `HandlerOutputTest.sortsOnlyTheSetsWithoutAnOrderOfTheirOwn`, and `ReplayedHandlersTest.reproducesAnOutputWhoseSetWasRecordedInHashOrder`.
+
+**A regression.** The first version dropped the type ids of a set member with `@JsonTypeInfo`, since Jackson passes those only to a container serializer. A test of the fix found that.
+Inputs had always had that defect. `HandlerOutputTest.sortedSetKeepsTheTypeIdsOfItsMember` covers both.

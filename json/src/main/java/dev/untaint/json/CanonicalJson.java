@@ -84,9 +84,16 @@ public final class CanonicalJson {
         stepChanges = stepChanges == null ? null : new StepChanges();
     }
 
-    /** Returns the members of {@code deleted} that an earlier copy in this step may lack. A later one drops them. */
-    public Set<String> checkDeletion(Decoded deleted) {
-        return stepChanges == null ? Set.of() : stepChanges.listLostNames(deleted.partialSources);
+    /** Returns the unknown members of {@code deleted} that a copy in this step may lack. */
+    public Set<String> recordDeletion(Decoded deleted) {
+        return stepChanges == null ? Set.of() : stepChanges.addWrite(new Changes(), deleted.partialSources);
+    }
+
+    /** Declares that the step replaces {@code deleted} as a whole, so that it may lose members. */
+    public void permitLoss(Decoded deleted) {
+        if (stepChanges != null) {
+            stepChanges.forgetSources(deleted.partialSources);
+        }
     }
 
     /** An operation's argument keeps no unknown member, so it counts as a copy. Returns those that the step loses. */
@@ -188,6 +195,7 @@ public final class CanonicalJson {
             var writer = new CanonicalWriter(sources, changes, verifies);
             String text = writer.writeRoot(value, storedType);
             byte[] json = encodeText(text, storedType);
+            verifyContainers(writer.containers, json, storedType);
             if (verifies && !readsBack(value, storedType, json, writer.differsFromFields() ? null : text)) {
                 throw new UnstorableValueException("a constructor or a container changes it");
             }
@@ -203,6 +211,21 @@ public final class CanonicalJson {
             if (inheritsRoot) {
                 sources.remove(value);
             }
+        }
+    }
+
+    /** A reader's container may lack a state that the constructor of its record then restores. */
+    private static void verifyContainers(List<WrittenContainer> containers, byte[] json, StoredType type) {
+        if (containers.isEmpty()) {
+            return;
+        }
+        List<WrittenContainer> lossyContainers = containers.stream()
+                .filter(container -> container.findLostState() != null)
+                .toList();
+        if (!lossyContainers.isEmpty()) {
+            var writer = new CanonicalWriter(Map.of(), null, true);
+            writer.writeRoot(decode(json, type.rawClass, null).value, type);
+            WrittenContainer.requireRestored(lossyContainers, writer.containers);
         }
     }
 

@@ -71,6 +71,9 @@ final class CanonicalWriter {
 
     private static final int INITIAL_CAPACITY = 64;
 
+    /** Filled only by a writer that verifies. */
+    final List<WrittenContainer> containers = new ArrayList<>(0);
+
     private final StringBuilder output = new StringBuilder(INITIAL_CAPACITY);
     private final Map<Object, Source> sources;
     private final @Nullable Changes changes;
@@ -133,7 +136,7 @@ final class CanonicalWriter {
     private void appendContent(Object value, StoredType type, JavaType declaredType) {
         boolean isContainer = type.kind == StoredKind.COLLECTION || type.kind == StoredKind.MAP;
         if (verifiesScalars && isContainer && ContainerState.hasOwnState(value)) {
-            verifyContainer(value, type, declaredType);
+            containers.add(new WrittenContainer(value, type, declaredType));
         }
         switch (type.kind) {
             case SCALAR -> StoredScalars.appendScalar(output, value, type, verifiesScalars);
@@ -147,19 +150,6 @@ final class CanonicalWriter {
             case COLLECTION -> appendElements((Iterable<?>) value, type, declaredType);
             case MAP -> appendMap((Map<?, ?>) value, type);
             case OBJECT -> appendObject(value, type);
-        }
-    }
-
-    /** The check of the whole value compares only JSON, which has nothing of a container but its elements. */
-    private static void verifyContainer(Object value, StoredType type, JavaType declaredType) {
-        Object copy =
-                type.kind == StoredKind.MAP ? CanonicalReader.createMap(type) : CanonicalReader.createCollection(type);
-        if (!StoredKind.isJdkClass(copy.getClass())) {
-            ContainerState.copyElements(value, copy);
-        }
-        String lostState = ReadBackComparison.findLostContainerState(value, copy, declaredType);
-        if (lostState != null) {
-            throw new UnstorableValueException("a container is stored as its elements, which drops " + lostState);
         }
     }
 

@@ -31,12 +31,13 @@ import tools.jackson.databind.ser.jdk.StaticListSerializerBase;
 import tools.jackson.databind.ser.std.StdContainerSerializer;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
+import tools.jackson.databind.type.TypeFactory;
 
 /**
  * Writes a set or a map in the order of its entries' JSON. Jackson can sort only what is {@link Comparable}, and the
  * order of any other hash table differs between JVMs. Immutable.
  */
-final class SortingSerializer extends ValueSerializer<Object> {
+final class SortingSerializer extends StdContainerSerializer<Object> {
     record Entry(@Nullable BigDecimal number, String json) {}
 
     static final Comparator<Entry> ORDER = Comparator.comparing(
@@ -83,6 +84,7 @@ final class SortingSerializer extends ValueSerializer<Object> {
 
     @SuppressWarnings("unchecked")
     private SortingSerializer(ValueSerializer<?> delegate, boolean isOutput) {
+        super(Object.class);
         this.delegate = (ValueSerializer<Object>) delegate;
         this.isOutput = isOutput;
     }
@@ -107,6 +109,31 @@ final class SortingSerializer extends ValueSerializer<Object> {
             }
         }
         return new SortingSerializer(contextual, isOutput);
+    }
+
+    /** Jackson passes a member's {@code @JsonTypeInfo} this way. */
+    @Override
+    protected StdContainerSerializer<?> _withValueTypeSerializer(TypeSerializer types) {
+        return delegate instanceof StdContainerSerializer<?> container
+                ? new SortingSerializer(container.withValueTypeSerializer(types), isOutput)
+                : this;
+    }
+
+    @Override
+    public JavaType getContentType() {
+        return delegate instanceof StdContainerSerializer<?> container
+                ? container.getContentType()
+                : TypeFactory.unknownType();
+    }
+
+    @Override
+    public @Nullable ValueSerializer<?> getContentSerializer() {
+        return delegate instanceof StdContainerSerializer<?> container ? container.getContentSerializer() : null;
+    }
+
+    @Override
+    public boolean hasSingleElement(Object value) {
+        return (value instanceof Map<?, ?> map ? map.size() : ((Set<?>) value).size()) == 1;
     }
 
     @Override

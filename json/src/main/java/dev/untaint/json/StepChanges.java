@@ -11,8 +11,9 @@ final class StepChanges {
     private Changes changes = new Changes();
     private List<Source> removedSources = List.of();
 
-    Set<String> listLostNames(List<Source> removed) {
-        return changes.listLostNames(removed);
+    void forgetSources(List<Source> sources) {
+        removedSources = new ArrayList<>(removedSources);
+        sources.forEach(removedSources::remove);
     }
 
     /** Returns the unknown members that the step would lose with one more write. Only one that loses none counts. */

@@ -66,6 +66,14 @@ class ContainerStateTest {
 
     record Headers(Map<String, String> values) {}
 
+    record Sales(Map<String, Long> values) {
+        Sales {
+            Map<String, Long> copy = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            copy.putAll(values);
+            values = copy;
+        }
+    }
+
     static Stream<Object> listRefusedValues() {
         var ledger = new Ledger();
         ledger.creditCents = 5;
@@ -86,6 +94,7 @@ class ContainerStateTest {
                 createCart(0),
                 createBasket(0),
                 bids,
+                new Sales(Map.of("Lamp", 1L)),
                 new Items(createBasket(0)),
                 new Auction(createBids(Comparator.naturalOrder())),
                 new Bids(createBids(Comparator.reverseOrder())));

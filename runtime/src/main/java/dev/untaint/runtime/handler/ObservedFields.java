@@ -25,6 +25,9 @@ final class ObservedFields {
     /** The bytes of {@link #decodedValues}, or what a repeated write of an earlier release has put over them. */
     private final Map<String, Value> storedValues = new HashMap<>();
 
+    /** What the current step has deleted of {@link #decodedValues}. */
+    private final Map<String, CanonicalJson.Decoded> deletedValues = new HashMap<>();
+
     private @Nullable StepContext lastStep;
 
     <T> @Nullable T decodeField(Field<T> field, Value value) {
@@ -37,6 +40,10 @@ final class ObservedFields {
 
     /** {@code recordedOp} is the op that this write repeats. An earlier release's bytes stay if the value is equal. */
     <T> Value encodeField(Field<T> field, T object, @Nullable Op recordedOp) {
+        CanonicalJson.Decoded deleted = deletedValues.remove(field.name());
+        if (deleted != null) {
+            json.permitLoss(deleted);
+        }
         if (recordedOp instanceof Op.Put put
                 && isLegacyJsonOf(put.after(), field.type(), object)
                 && (put.before().equals(storedValues.get(field.name())) || !hasUnknownMembers(put.after(), field))) {
@@ -62,7 +69,8 @@ final class ObservedFields {
     void deleteField(Field<?> field) {
         CanonicalJson.Decoded deleted = decodedValues.get(field.name());
         if (deleted != null) {
-            ValueCodec.refuseLoss(json.checkDeletion(deleted));
+            ValueCodec.refuseLoss(json.recordDeletion(deleted));
+            deletedValues.put(field.name(), deleted);
         }
         forgetField(field);
     }
@@ -71,6 +79,7 @@ final class ObservedFields {
     ObservedFields inStep(StepContext step) {
         if (!step.equals(lastStep)) {
             lastStep = step;
+            deletedValues.clear();
             json.beginStep();
         }
         return this;

@@ -153,6 +153,12 @@ class DeploymentTest {
         }
         assertThat(fields).containsEntry("archive", LATER_SELLER);
 
+        var deleting = new ObservedFields();
+        Seller deleted = deleting.decodeField(SELLER, LATER_SELLER);
+        deleting.deleteField(SELLER);
+        assertThatThrownBy(() -> deleting.encodeField(archive, raiseRate(deleted), null))
+                .hasMessageContaining("would drop the members [iban]");
+
         var observed = new ObservedFields();
         observed.encodeArgument(replace.argumentType(), observed.decodeField(SELLER, LATER_SELLER), null);
         assertThatThrownBy(() -> observed.deleteField(SELLER)).hasMessageContaining("would drop the members [iban]");

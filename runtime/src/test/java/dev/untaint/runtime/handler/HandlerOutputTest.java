@@ -14,6 +14,7 @@ import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.json.EmbeddedOutput;
 import dev.untaint.json.JsonCodec;
+import dev.untaint.json.StoredJson;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.step.Invocation;
@@ -79,6 +80,18 @@ class HandlerOutputTest {
         var items = Map.of(new BigDecimal("20"), new Item(1), new BigDecimal("20.0"), new Item(2));
 
         assertThat(encodeOutput(new TypedPrices(items), "")).contains("\"20\":{\"@type\"", "\"20.0\":{\"@type\"");
+    }
+
+    record TypedItems(
+            @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) Set<Item> items) {}
+
+    @Test
+    void sortedSetKeepsTheTypeIdsOfItsMember() {
+        var items = new TypedItems(Set.of(new Item(2), new Item(1)));
+
+        assertThat(encodeOutput(items, "0")).matches(".*@type.*\"id\":1.*@type.*\"id\":2.*");
+        assertThat(JsonCodec.decode(StoredJson.encode(items, TypedItems.class), TypedItems.class))
+                .isEqualTo(items);
     }
 
     record AnnotatedMaps(
