@@ -8,7 +8,8 @@ The first node then sent the rest of its batch, and the balances fell back. An i
 **Cause.** Nothing ordered two attempts of one batch at a shard, and the import had an audit entry without the checks of other changes.
 
 **Fix.** A call first takes a ticket from each of its shards. Only then does it check its client and its sequence. A shard refuses a key that a later ticket has written.
-So an attempt that pauses before its checks fails them, and one that pauses after them has the older ticket. Tickets are in memory, end with the session, and expire after 30 s without use.
+So an attempt that pauses before its checks fails them, and one that pauses after them has the older ticket. A second run of the command has another call id, so the digest of its lines also outdates the first.
+Tickets are in memory, end with the session, and expire after 30 s without use.
 
 | rejected | why |
 |---|---|

@@ -6,8 +6,9 @@
 
 **Cause.** Both names went to one member, and the one that sorts last won.
 
-**Fix.** The alias wins. A version that knows both names writes only its own, so both are present only after a rollback has written the alias.
+**A failed fix.** The alias was made to win, since a version that knows both names writes only its own. A test of that fix found the opposite case: an earlier version had both members, and a later one merges them with the alias.
+There the alias is the obsolete value, and the upgrade changed what stored data reads as. The two cases have the same bytes, so the fix was undone.
 
-**Limit.** A rollback that sets the member to null or 0 leaves no trace, since those are omitted. `@JsonProperty` has no such case.
+**Open.** A fix needs the stored value to say which name was written last, or the version with the alias to write both names. A rename with `@JsonProperty` has neither case.
 
-**Tests.** `DeploymentTest.readsWhatARollbackHasWrittenUnderAnAlias`.
+**Tests.** `DeploymentTest.readsWhatARollbackHasWrittenUnderAnAlias` is expected to fail.

@@ -14,3 +14,5 @@ A refusal in a later step could not help, since the earlier one is committed.
 **Cost.** Only calls that have read an unknown member do more work.
 
 **Tests.** `DeploymentTest.refusesToMoveACopyWithoutItsUnknownMember` and `refusesToCopyOneOfTwoEqualObjectsWithoutItsUnknownMember`.
+
+**A regression.** The first version checked all earlier writes at each one, so a step with 8,000 took 35 s instead of 0.4 s. The counts are now incremental.

@@ -18,3 +18,4 @@ A rule that sorts only sets with unstable hashes was rejected: it cannot see thr
 
 **A regression.** The first version dropped the type ids of a set member with `@JsonTypeInfo`, since Jackson passes those only to a container serializer. A test of the fix found that.
 Inputs had always had that defect. `HandlerOutputTest.sortedSetKeepsTheTypeIdsOfItsMember` covers both.
+It also took a set without `Spliterator.ORDERED` as unordered, and so sorted `reversed()` views and wrapped `EnumSet`s, with which a replay credited another account. Now only the JDK's hash sets are sorted.

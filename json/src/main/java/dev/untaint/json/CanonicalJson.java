@@ -243,7 +243,7 @@ public final class CanonicalJson {
             return replaced.droppedNames.get();
         }
         Set<String> names = new TreeSet<>(replaced.droppedNames.get());
-        names.addAll(changes.listLostNames(replaced.partialSources));
+        names.addAll(new StepChanges().addWrite(changes, replaced.partialSources));
         return names;
     }
 

@@ -5,7 +5,6 @@ import java.lang.reflect.Array;
 import java.nio.CharBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -159,21 +158,12 @@ final class CanonicalReader {
         @Nullable Object[] values = storedClass.createZeroValues();
         Map<String, String> unknownMembers = Map.of();
         boolean isExact = true;
-        BitSet aliasedIndexes = null;
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             Member member = storedClass.membersByName.get(name);
             isExact &= member != null && member.name().equals(name);
             if (member != null) {
-                Object memberValue = readValue(member.type());
-                // A version with both names writes only its own, so an alias beside that is from a later rollback.
-                if (!member.name().equals(name)) {
-                    aliasedIndexes = aliasedIndexes == null ? new BitSet() : aliasedIndexes;
-                    aliasedIndexes.set(member.index());
-                    values[member.index()] = memberValue;
-                } else if (aliasedIndexes == null || !aliasedIndexes.get(member.index())) {
-                    values[member.index()] = memberValue;
-                }
+                values[member.index()] = readValue(member.type());
             } else if (storedClass.ignoredNames.contains(name)) {
                 parser.skipChildren();
             } else {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -40,31 +38,6 @@ final class CanonicalWriter {
 
         /** The {@link StoredSchema} entries of the constructed or changed objects, and of their written members. */
         final Set<Long> changedEntries = new HashSet<>();
-
-        void addAll(Changes other) {
-            writtenSources.addAll(other.writtenSources);
-            constructedClasses.addAll(other.constructedClasses);
-        }
-
-        /**
-         * An object that disappears while another of its class is constructed may have been copied. A field can be
-         * decoded twice, so objects are counted by their stored JSON.
-         */
-        Set<String> listLostNames(List<Source> removedSources) {
-            Map<String, Integer> writtenCounts = new HashMap<>();
-            writtenSources.forEach(
-                    source -> writtenCounts.merge(source.storedJson().toString(), 1, Integer::sum));
-            Set<Source> countedSources = Collections.newSetFromMap(new IdentityHashMap<>());
-            Set<String> names = new TreeSet<>();
-            for (Source source : removedSources) {
-                if (constructedClasses.contains(source.type())
-                        && countedSources.add(source)
-                        && writtenCounts.merge(source.storedJson().toString(), -1, Integer::sum) < 0) {
-                    names.addAll(source.unknownMembers().keySet());
-                }
-            }
-            return names;
-        }
     }
 
     private record MapEntry(Object key, String json) {}

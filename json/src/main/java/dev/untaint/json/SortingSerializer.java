@@ -4,13 +4,13 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.Spliterator;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -43,6 +43,16 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
     static final Comparator<Entry> ORDER = Comparator.comparing(
                     Entry::number, Comparator.nullsLast(Comparator.naturalOrder()))
             .thenComparing(Entry::json);
+
+    /**
+     * The JDK's sets without an order of their own, or their spliterators, which a view such as an unmodifiable one
+     * passes on. Many ordered sets do not say so, so any other class may have an order.
+     */
+    private static final Set<Class<?>> HASH_ORDER_CLASSES = Set.copyOf(List.of(
+            Set.of(1, 2).getClass(),
+            Set.of(1, 2, 3).getClass(),
+            new HashSet<>().spliterator().getClass(),
+            ConcurrentHashMap.newKeySet().spliterator().getClass()));
 
     private static final class Modifier extends ValueSerializerModifier {
         private static final long serialVersionUID = 1;
@@ -174,10 +184,9 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
 
     private boolean keepsOrder(Object value) {
         if (isOutput && value instanceof Set<?> set) {
-            // The spliterator also tells the order of a view, such as an unmodifiable one.
             return set.size() < 2
-                    || set instanceof EnumSet
-                    || set.spliterator().hasCharacteristics(Spliterator.ORDERED);
+                    || !(HASH_ORDER_CLASSES.contains(set.getClass())
+                            || HASH_ORDER_CLASSES.contains(set.spliterator().getClass()));
         }
         return value instanceof Map<?, ?> map
                 && (map.isEmpty() || map.keySet().iterator().next() instanceof Comparable);

@@ -92,6 +92,8 @@ class AdminGateTest {
         assertThat(send(IMPORT, firstCall, token, LINE)).startsWith("HTTP/1.1 412");
         assertThat(send(IMPORT, header, token, LINE)).startsWith("HTTP/1.1 412");
         assertThat(send(IMPORT, header + "\r\nUntaint-Call-Id: second", token, LINE))
+                .startsWith("HTTP/1.1 412");
+        assertThat(send(IMPORT, header + "\r\nUntaint-Call-Id: third", token, LINE.replace("seller", "buyer")))
                 .startsWith("HTTP/1.1 200");
         assertThat(send("POST /v1/tokens", header, token, "{\"name\": \"new\", \"role\": \"viewer\"}"))
                 .startsWith("HTTP/1.1 200");

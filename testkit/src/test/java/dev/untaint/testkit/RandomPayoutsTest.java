@@ -136,7 +136,8 @@ class RandomPayoutsTest {
         Map<String, Long> sums = new TreeMap<>();
         KEYS.forEach(key -> PayoutService.TYPES.forEach(type -> sums.put(key + " " + type, 0L)));
         Stream.concat(service.payments.values().stream(), operator.manualPayments.values().stream())
-                .forEach((Payment payment) -> sums.merge(payment.key() + " " + payment.type(), payment.amount(), Long::sum));
+                .forEach((Payment payment) ->
+                        sums.merge(payment.key() + " " + payment.type(), payment.amount(), Long::sum));
         return sums;
     }
 
@@ -144,7 +145,9 @@ class RandomPayoutsTest {
         Map<String, Long> amounts = new TreeMap<>();
         for (String key : KEYS) {
             for (String type : PayoutService.TYPES) {
-                amounts.put(key + " " + type, Objects.requireNonNull(cluster.call("auditor", PayoutService.GET_DUE, key, type)));
+                amounts.put(
+                        key + " " + type,
+                        Objects.requireNonNull(cluster.call("auditor", PayoutService.GET_DUE, key, type)));
             }
         }
         return amounts;

@@ -76,7 +76,9 @@ final class WorklistOperator {
             return;
         }
         boolean isExecuted = service.payments.containsKey(id);
-        if (List.of("changed", "irreversible").contains(status) && !row.json.has("later_status") && !row.json.has("outcome")) {
+        if (List.of("changed", "irreversible").contains(status)
+                && !row.json.has("later_status")
+                && !row.json.has("outcome")) {
             assertThat(isExecuted).as("the bank has the payment of %s", row).isTrue();
         }
         body.put("reviewed_digest", row.json.path("digest").asLong());
@@ -89,7 +91,8 @@ final class WorklistOperator {
         long amount = newest.has("later_status") || (isUnknown && !isExecuted) ? 0 : computeCorrection(newest);
         JsonNode payload = readPayload(newest.path("payload"));
         manualPayments.put(
-                id, new Payment(payload.path("key").asString(), payload.path("type").asString(), amount));
+                id,
+                new Payment(payload.path("key").asString(), payload.path("type").asString(), amount));
     }
 
     private static long computeCorrection(JsonNode row) {
@@ -100,7 +103,9 @@ final class WorklistOperator {
             case "unchanged", "undone_effect" -> 0;
             case "irreversible", "unknown" -> isReconciled ? 0 : -amount;
             case "changed" ->
-                isReconciled ? 0 : readPayload(row.path("new_payload")).path("amount").asLong() - amount;
+                isReconciled
+                        ? 0
+                        : readPayload(row.path("new_payload")).path("amount").asLong() - amount;
             default -> throw new AssertionError("no action is defined for " + row);
         };
     }

@@ -15,6 +15,7 @@ import dev.untaint.api.Operation;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.json.EarlierMapping;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
@@ -179,6 +180,7 @@ class DeploymentTest {
     }
 
     @Test
+    @ExpectedFailure(message = "OLD")
     void readsWhatARollbackHasWrittenUnderAnAlias() {
         Value value = createJson("{'iban':'NEW','payoutIban':'OLD'} ");
 

@@ -54,9 +54,12 @@ class HandlerOutputTest {
         List<String> names = List.of("q", "b", "z", "a");
         List<DayOfWeek> days = List.of(DayOfWeek.MONDAY, DayOfWeek.TUESDAY, DayOfWeek.FRIDAY);
         for (String callPath : List.of("", "0")) {
-            assertThat(encodeOutput(new Labels(Set.copyOf(names), new HashSet<>(days)), callPath))
+            assertThat(encodeOutput(
+                            new Labels(Set.copyOf(names), Collections.unmodifiableSet(new HashSet<>(days))), callPath))
                     .contains("[\"a\",\"b\",\"q\",\"z\"]", "[\"FRIDAY\",\"MONDAY\",\"TUESDAY\"]");
-            var ordered = new Labels(Collections.unmodifiableSet(new LinkedHashSet<>(names)), EnumSet.copyOf(days));
+            var ordered = new Labels(
+                    new LinkedHashSet<>(names.reversed()).reversed(),
+                    Collections.unmodifiableSet(EnumSet.copyOf(days)));
             assertThat(encodeOutput(ordered, callPath))
                     .contains("[\"q\",\"b\",\"z\",\"a\"]", "[\"MONDAY\",\"TUESDAY\",\"FRIDAY\"]");
         }

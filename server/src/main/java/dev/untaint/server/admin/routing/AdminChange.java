@@ -66,8 +66,9 @@ public record AdminChange(
     }
 
     /**
-     * Imports come by the hundred each second, and only an import can revert one. With a call id, only the caller's own
-     * repetition counts, so that clients can import into one service at once. A refused import may have written keys.
+     * Imports come by the hundred each second, and only an import can revert one. With a call id, only a repetition
+     * of the call or of its lines counts, so that clients can import into one service at once.
+     * A refused import may have written keys.
      */
     private boolean isOutdatedBy(AuditEntry entry) {
         AuditEntry.Action other = entry.action();
@@ -77,7 +78,13 @@ public record AdminChange(
         return action.equals(AuditEntry.IMPORT)
                 && other.target().equals(target)
                 && !entry.outcome().equals(AuditEntry.FORBIDDEN)
-                && (callId == null || other.details().endsWith(formatCallId(callId)));
+                && (callId == null || hasSameBatch(other.details(), callId));
+    }
+
+    /** The details of an import start with the digest of its lines, and end with its call id. */
+    private boolean hasSameBatch(String otherDetails, String id) {
+        return otherDetails.endsWith(formatCallId(id))
+                || otherDetails.startsWith(details.substring(0, details.indexOf(',') + 1));
     }
 
     private static String formatCallId(String callId) {

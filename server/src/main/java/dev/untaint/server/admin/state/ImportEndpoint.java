@@ -20,6 +20,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
@@ -93,7 +94,8 @@ public final class ImportEndpoint {
                 context,
                 AuditEntry.IMPORT,
                 "service " + service,
-                lines.size() + " keys from line " + firstLine);
+                "batch %08x, %d keys from line %d"
+                        .formatted(Arrays.hashCode(context.bodyAsBytes()), lines.size(), firstLine));
         // A call must not end while one of its requests may still overwrite what the next call imports.
         List<Optional<ApiException>> failures = linesByShard.entrySet().stream()
                 .gather(Gatherers.mapConcurrent(
