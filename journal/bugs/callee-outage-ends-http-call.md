@@ -9,10 +9,10 @@ The credit ran after the outage, and the debit never.
 the caller's for the response, and the server's for the joined call.
 
 **Fix.** In a resumable request, the time of a joined call no longer counts towards the response's timeout, and the caller restarts the server's timeout every 15 s.
-A keyed command in an HTTP call waits 5 minutes for a command callee.
+A keyed command in an HTTP call waits 5 minutes for a command callee, and since a later fix also for a query after it, whose 503 after 10 s had interrupted the request in the same way.
 
 **Open.** A longer outage still interrupts a keyed command. Its wait has a limit because only child requests have one on the attempts of a step that always times out.
-A keyed command's query still fails after an outage of 10 s. If the server has run a command before it and responds with 503, that interrupts the request too. No fix was attempted. Each such request is listed.
+Each such request is listed.
 
 A timeout of the application's own HTTP client also interrupts the request. That is a documented exception: the application has ended the call, and it is never sent again.
 
@@ -20,4 +20,4 @@ A timeout of the application's own HTTP client also interrupts the request. That
 In a model-written test, 10 keyed sales per second filled the Spring example's 200 threads in 21 s. That is [open](callee-outage-fills-thread-pool.md).
 A keep-alive is a `JoinReply` with a reserved message.
 
-**Tests.** `ExchangeTimeoutTest` and `KeyedExchangeTest`, whose `outlastsAnOutageOfMoreThanFiveMinutes` and `outlastsAnOutageOfAQueryThatFollowsACommand` are expected to fail.
+**Tests.** `ExchangeTimeoutTest` and `KeyedExchangeTest`, whose `outlastsAnOutageOfMoreThanFiveMinutes` is expected to fail.

@@ -26,9 +26,8 @@ class KeyedExchangeTest extends ShardFixture {
         completeAfterOutage(301_000);
     }
 
-    /** The server answers a failed query with 503. After its command, that ends the request as interrupted. */
+    /** The server would answer a failed query with 503. After its command, that would end the request as interrupted. */
     @Test
-    @ExpectedFailure(message = "the query's outcomes during the outage")
     void outlastsAnOutageOfAQueryThatFollowsACommand() {
         List<Outcome> queryOutcomes = new ArrayList<>();
         service.inExchange = true;

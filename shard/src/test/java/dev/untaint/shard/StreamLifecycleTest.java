@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Test;
 
 /** Leases, failovers, recovery and shutdown. */
 class StreamLifecycleTest extends ShardFixture {
+    /** A new session's commands wait for the end of the last one's reserved timestamps. */
+    private static final long RESERVATION_MILLIS = 1_000;
+
     @Test
     void twoSecondsWithoutLeaderOnlyDelayCalls() {
         group.stalled = true;
@@ -82,6 +85,7 @@ class StreamLifecycleTest extends ShardFixture {
         settle();
         assertThat(getOutcome(lost)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
         assertValue("k", 1);
+        advance(RESERVATION_MILLIS);
         assertThat(getResponse(submit("k", "increment")).requestId())
                 .isGreaterThan(getResponse(lost).requestId())
                 .isGreaterThan(firstId);
@@ -153,7 +157,7 @@ class StreamLifecycleTest extends ShardFixture {
         });
         assertThatThrownBy(() -> submit("k", "defective")).hasMessage("injected failure");
 
-        advance(100);
+        advance(RESERVATION_MILLIS);
         assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
         assertValue("k", 2);
     }

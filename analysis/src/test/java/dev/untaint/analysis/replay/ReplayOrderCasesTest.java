@@ -102,6 +102,19 @@ class ReplayOrderCasesTest extends ReplayCaseTestBase {
     }
 
     @Test
+    void stepAfterAJoinOfNoCallsKeepsItsTimestamp() {
+        List<Step> steps = List.of((_, _) -> new StepResult.Call(List.of()), CLOSE);
+        defineOrder(steps, steps);
+        long id = startOrder(1);
+        pay();
+        finish(id);
+
+        createReplay().commit();
+
+        assertThat(findValue("k", "status")).isEqualTo(CONFIRMED);
+    }
+
+    @Test
     void shortenedSleepEndsAtTheLastStepAndRaisesTheTimeOfCallees() {
         define("getTime", (step, _) -> reply(step.getTimeMillis()));
         defineOrder(

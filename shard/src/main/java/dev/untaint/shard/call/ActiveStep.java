@@ -1,6 +1,7 @@
 package dev.untaint.shard.call;
 
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
@@ -54,7 +55,7 @@ final class ActiveStep implements StepSink {
         // A step that has waited for confirmations before its first op is still one step to its handler.
         timeMillis = call.transcript.observedTimeMillis != 0
                 ? call.transcript.observedTimeMillis
-                : context.clusterClock.getMillis(nowMillis);
+                : raiseToDueTime(context.clusterClock.getMillis(nowMillis), call.childDueMillis);
         pairing = call.keyedRun != null && call.keyedRun.followsAbortedRun()
                 ? new EmitPairing(context, call, timeMillis)
                 : null;
@@ -69,6 +70,11 @@ final class ActiveStep implements StepSink {
                         call.callOutputs,
                         !call.queryHandler && !Confirmations.areOtherCallsConfirmed(call),
                         !call.query && call.transcript.recordCount == 0 ? call.input.length : 0));
+    }
+
+    /** The sender's clock has decided that a child request is due, and this shard's may be behind it. */
+    private static long raiseToDueTime(long clusterMillis, long dueMillis) {
+        return Math.clamp(dueMillis, clusterMillis, clusterMillis + Timestamps.MAX_SKEW_MILLIS);
     }
 
     long getTimeMillis() {

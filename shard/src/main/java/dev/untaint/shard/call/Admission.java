@@ -188,7 +188,7 @@ public final class Admission {
         } else if (call.requiredEpoch > epoch || isFenced(call)) {
             parts.holds.beginHold(call, nowMillis);
             parked.add(call);
-        } else if (!call.query && session.isBacklogFull()) {
+        } else if (!call.query && (session.isBacklogFull() || session.clock.isAheadOfTime(nowMillis))) {
             parked.add(call);
         } else if (parts.replayGate.throttlesCall(call, nowMillis)) {
             parked.add(call);

@@ -141,6 +141,8 @@ public final class Call {
     int nextCalleeIndex;
     /** See {@link StepDetails#mayHaveOrphans}. */
     public boolean mayHaveOrphans;
+    /** The resumable call has called a command since it has last opened an exchange over HTTP. */
+    boolean hasExchangeCommand;
 
     public boolean underRepair;
     public boolean saturated;

@@ -268,6 +268,7 @@ public final class CallRunner {
 
     private void startWait(Call call, StepResult.Await await) {
         Attempt attempt = call.attempt;
+        call.hasExchangeCommand &= !await.opensExchange();
         Consumer<CallOutput> onEvent = session.guard(event -> {
             if (attempt != null) {
                 attempt.hasUnrecordedOutage = event.outcome() == Outcome.UNAVAILABLE;

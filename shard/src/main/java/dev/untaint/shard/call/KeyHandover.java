@@ -52,6 +52,7 @@ public final class KeyHandover {
                 drainMillis = now;
             }
             drain = next;
+            session.clock.setSplitting(next != null);
             report = null;
             queriesFlushed = false;
             running.clear();

@@ -32,7 +32,7 @@ public final class OutgoingAttempts {
 
     private static final long MIN_BACKOFF_MILLIS = 50;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
-    /** The timeouts for which a client's request waits for a command during an exchange over HTTP. */
+    /** The timeouts for which a client's request waits during an exchange over HTTP that has started a command. */
     private static final long EXCHANGE_TIMEOUT_COUNT = 30;
 
     private static final long NEVER = Long.MAX_VALUE;
@@ -106,6 +106,7 @@ public final class OutgoingAttempts {
                 Objects.requireNonNull(context.topology.findOwner(entry.target.service(), entry.target.key()));
         Peer peer = peers.computeIfAbsent(owner.id(), Peer::new);
         long callId = context.createMessageId();
+        entry.caller.hasExchangeCommand |= !entry.target.queryHandler();
         entry.attemptMillis = context.getMonotonicMillis();
         entry.sentMillis = entry.attemptMillis;
         entry.startMillis = Math.min(entry.startMillis, entry.attemptMillis);
@@ -217,8 +218,8 @@ public final class OutgoingAttempts {
     /** Returns false if the entry has timed out. */
     private boolean continueWaiting(Entry entry, String reason, long waitedMillis) {
         Call caller = entry.caller;
-        // The timeout of a command aborts the caller, and no repetition can continue an aborted exchange.
-        long timeoutCount = caller.isInExchange() && !entry.target.queryHandler() ? EXCHANGE_TIMEOUT_COUNT : 1;
+        // No repetition can continue an exchange that has failed after it has started a command.
+        long timeoutCount = caller.isInExchange() && caller.hasExchangeCommand ? EXCHANGE_TIMEOUT_COUNT : 1;
         if (!caller.isInChildRequest() && waitedMillis >= timeoutCount * context.options.timeoutMillis()) {
             session.execute(() -> entry.onTimeout(reason));
             return false;

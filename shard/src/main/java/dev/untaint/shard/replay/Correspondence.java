@@ -64,7 +64,9 @@ final class Correspondence {
             if (suspension instanceof StepResult.Call(List<CallTarget> targets)) {
                 for (CallTarget target : targets) {
                     getCalls(target, segment).originalIds.add(calleeId++);
-                    getResumptions(target).originalIds.add(index + 1L);
+                }
+                for (Occurrences resumptions : listResumptions(targets)) {
+                    resumptions.originalIds.add(index + 1L);
                 }
             } else if (suspension instanceof StepResult.Sleep(long millis)) {
                 segment = index + 1;
@@ -98,8 +100,8 @@ final class Correspondence {
     /** Returns the index of the original's step that corresponds to the one after the calls to {@code targets}. */
     int takeStepAfterCalls(List<CallTarget> targets) {
         int index = StepShift.NO_ORIGINAL;
-        for (CallTarget target : targets) {
-            index = Math.max(index, takeStepIndex(getResumptions(target)));
+        for (Occurrences resumptions : listResumptions(targets)) {
+            index = Math.max(index, takeStepIndex(resumptions));
         }
         return index;
     }
@@ -144,8 +146,17 @@ final class Correspondence {
         return getOccurrences(new Kind(Type.CALL, callSegment, target.service(), target.key(), target.handler(), 0));
     }
 
-    private Occurrences getResumptions(CallTarget target) {
-        return getOccurrences(new Kind(Type.RESUMPTION, segment, target.service(), "", target.handler(), 0));
+    /** A join of no calls also ends a step. */
+    private List<Occurrences> listResumptions(List<CallTarget> targets) {
+        return targets.isEmpty()
+                ? List.of(getResumptions("", ""))
+                : targets.stream()
+                        .map(target -> getResumptions(target.service(), target.handler()))
+                        .toList();
+    }
+
+    private Occurrences getResumptions(String service, String handler) {
+        return getOccurrences(new Kind(Type.RESUMPTION, segment, service, "", handler, 0));
     }
 
     private Occurrences getSleeps(long millis) {

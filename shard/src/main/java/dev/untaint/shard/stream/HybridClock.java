@@ -7,10 +7,16 @@ import dev.untaint.model.record.StreamRecord;
  * Creates the {@link Timestamps} of a shard. Owner thread only.
  *
  * <p>A record reserves a range of times before the first step that uses it. So a later owner of the stream, or of some
- * of its keys, continues after every durable step, and no step waits for a reservation.
+ * of its keys, continues after every durable step, and no step waits for a reservation. That owner's
+ * commands wait until the cluster time has reached the range's end. Otherwise its timestamps would be ahead of all other
+ * shards', and a replay would order the new calls of later requests before its acknowledged writes.
  */
 public final class HybridClock {
     private static final long RESERVATION_MILLIS = 1_000;
+
+    /** During a split, so that the new shard need not wait. */
+    private static final long SHORT_RESERVATION_MILLIS = 10;
+
     /** A timestamp that is further ahead is ignored, so that no peer can exhaust the range. */
     private static final long MAX_LEAD_MILLIS = 365 * 86_400_000L;
 
@@ -21,6 +27,11 @@ public final class HybridClock {
     private long limitMillis;
     private long durableLimitMillis;
     private long plausibleTimestamp;
+    private long reservationMillis = RESERVATION_MILLIS;
+    private long restoredLimitMillis;
+
+    /** A monotonic time. It bounds the wait if the cluster time has been set back. */
+    private long waitEndMillis = Long.MIN_VALUE;
 
     HybridClock(ShardContext context, StreamWriter stream) {
         this.context = context;
@@ -31,6 +42,23 @@ public final class HybridClock {
         limitMillis = state.timestampLimitMillis();
         durableLimitMillis = limitMillis;
         lastTimestamp = Math.max(lastTimestamp, Timestamps.createFirst(limitMillis));
+        restoredLimitMillis = limitMillis;
+        waitEndMillis = context.getMonotonicMillis() + RESERVATION_MILLIS;
+    }
+
+    /** Returns whether commands must wait for the end of an earlier owner's reservation, at a monotonic time. A lead beyond a reservation has another cause, and no short wait ends it. */
+    public boolean isAheadOfTime(long nowMillis) {
+        long leadMillis =
+                nowMillis < waitEndMillis ? restoredLimitMillis - context.clusterClock.getMillis(nowMillis) : 0;
+        return leadMillis > 0 && leadMillis <= RESERVATION_MILLIS;
+    }
+
+    /** May append a record. */
+    public void setSplitting(boolean isSplitting) {
+        reservationMillis = isSplitting ? SHORT_RESERVATION_MILLIS : RESERVATION_MILLIS;
+        if (isSplitting) {
+            releaseReservation();
+        }
     }
 
     /** May append a record. */
@@ -38,7 +66,7 @@ public final class HybridClock {
         lastTimestamp = Timestamps.createNext(
                 Math.max(lastTimestamp, Timestamps.createFirst(clusterMillis) - 1), context.info.id());
         if (Timestamps.getTimeMillis(lastTimestamp) >= limitMillis) {
-            reserveUntil(Timestamps.getTimeMillis(lastTimestamp) + RESERVATION_MILLIS);
+            reserveUntil(Timestamps.getTimeMillis(lastTimestamp) + reservationMillis);
         }
         return lastTimestamp;
     }
@@ -74,10 +102,7 @@ public final class HybridClock {
         }
     }
 
-    /**
-     * Returns the unused part of the reservation, before the stream is released. Otherwise the next owner would be
-     * ahead of all other shards, and a replay would order its requests' new calls after later requests.
-     */
+    /** Returns the unused part of the reservation, for which the next owner would wait. */
     public void releaseReservation() {
         long endMillis = Timestamps.getTimeMillis(lastTimestamp) + 1;
         if (endMillis < limitMillis) {

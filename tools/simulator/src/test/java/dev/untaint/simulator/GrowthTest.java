@@ -11,6 +11,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
@@ -41,6 +42,9 @@ import org.junit.jupiter.api.Test;
 class GrowthTest {
     private static final int SEED_COUNT = 1_000;
     private static final long SHORT_RETENTION_MILLIS = 2_000;
+
+    /** The shards' estimates of the cluster time differ by the delays of messages. */
+    private static final long MAX_LEAD_MILLIS = 20;
 
     private Scenario scenario;
     private DurableState durableState;
@@ -97,6 +101,10 @@ class GrowthTest {
 
         assertThat(simulation.finish()).as("seed %d", seed).isEmpty();
         assertThat(simulation.getClients().getRequests()).as("seed %d", seed).allMatch(ClientRequest::isAcknowledged);
+        assertThat(simulation.getCluster().getDurableState().getRecords())
+                .as("steps of seed %d with a timestamp ahead of their time", seed)
+                .noneMatch(durable -> durable.record() instanceof StreamRecord.Step step
+                        && Timestamps.getTimeMillis(step.timestamp()) > step.timeMillis() + MAX_LEAD_MILLIS);
         return simulation.getCluster().getDurableState().getTopology().getVersion();
     }
 
