@@ -102,6 +102,30 @@ class ReplayEngineTest extends ReplayEngineTestBase {
         assertEquals(new Value.Int(87), getValue("balance"));
     }
 
+    /** The first run of the child has lost its root's records, but not its callee's. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAChildWhoseCalleeHasRunTwice(boolean callerReads) {
+        define("credit", step -> {
+            step.add("balance", callerReads ? 99 : getNumber(step, "rate"));
+            return DONE;
+        });
+        define("child", step -> {
+            step.get(callerReads ? "rate" : "other");
+            return call("s0", "k", "credit");
+        }, _ -> DONE);
+        var sender = new RequestInfo(cluster.createId(), Ids.NONE, "ada", TraceId.NONE);
+        var send = new Op.Send(cluster.createId(), "s0", "k", "child", new byte[0], 0);
+        for (boolean isLost : List.of(true, false)) {
+            cluster.recordFilter = step -> isLost && step.callPath().isEmpty() ? null : step;
+            cluster.sendChild(sender, send, 0);
+            cluster.runSteps(3);
+        }
+
+        assertStopped(StopReason.RECORD_INCOMPLETE, send.childId(), replay());
+        assertEquals(Value.ABSENT, getValue("balance"));
+    }
+
     @Test
     void keepsARequestWhoseHttpCallWasOnlyDeferred() {
         TestCode.Steps exchange = _ -> new StepResult.Await(_ -> fail("a replay must not send an HTTP request"));

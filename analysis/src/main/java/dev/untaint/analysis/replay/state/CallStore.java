@@ -127,7 +127,11 @@ public final class CallStore {
         CallAddress address = record.getCallAddress();
         StepDetails details = record.getStep().details();
         CallState call = findCall(address);
-        if (call == null && (record.isStandalone() || (details.stepIndex() == 0 && details.callOutcome() != null))) {
+        // The callee of a resumable request may have run twice, if a loss of its caller's records was accepted.
+        boolean isWholeCall = details.stepIndex() == 0
+                && details.callOutcome() != null
+                && (address.path().isEmpty() || (details.keyedRun() == null && record.getStep().request().parentId() == Ids.NONE));
+        if (call == null && (record.isStandalone() || isWholeCall)) {
             call = loadCall(address, List.of(record), record.order.epoch(), null);
         } else if (call != null && details.stepIndex() == 0 && call.timestamp != record.order.timestamp()) {
             requireSingleExecution(call, record);

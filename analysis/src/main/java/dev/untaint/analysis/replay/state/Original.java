@@ -44,13 +44,15 @@ public final class Original {
     Original(String path, List<LoadedRecord> allRecords) {
         records = omitRepeatedSteps(allRecords);
         exists = path.isEmpty() ? !records.isEmpty() : path.indexOf('-') < 0;
-        int stepCount = records.isEmpty() ? (exists ? 1 : 0) : getStepIndex(records.getLast()) + (hasEnded() ? 1 : 2);
+        boolean hasRunTwice = hasRunTwice(records);
+        int lastIndex = hasRunTwice || records.isEmpty() ? records.size() - 1 : getStepIndex(records.getLast());
+        int stepCount = records.isEmpty() ? (exists ? 1 : 0) : lastIndex + (hasEnded() ? 1 : 2);
         recordsByStep = new LoadedRecord[stepCount];
         ends = new Suspension[stepCount];
         int previousIndex = -1;
         for (LoadedRecord record : records) {
-            int index = getStepIndex(record);
-            List<Suspension> suspensions = record.getStep().details().suspensions();
+            int index = hasRunTwice ? previousIndex + 1 : getStepIndex(record);
+            List<Suspension> suspensions = hasRunTwice ? List.of() : record.getStep().details().suspensions();
             if (index <= previousIndex || suspensions.size() > index) {
                 throw new ReplayRefusedException("request "
                         + Ids.formatRequestId(record.getStep().request().id()) + " has inconsistent records of step "
@@ -76,6 +78,21 @@ public final class Original {
         List<LoadedRecord> kept = new ArrayList<>(records);
         kept.subList(0, records.size() - 1).removeIf(LoadedRecord::isAbortedAttempt);
         return kept;
+    }
+
+    /**
+     * After an accepted loss of its caller's records, a call can run again on its key. The steps of both runs then form
+     * one call without replies, so its request cannot run again, and a removal covers both.
+     */
+    private static boolean hasRunTwice(List<LoadedRecord> records) {
+        boolean repeatsStep = false;
+        for (int index = 1; index < records.size(); index++) {
+            if (!records.get(index).getCallAddress().equals(records.getFirst().getCallAddress())) {
+                return false;
+            }
+            repeatsStep |= getStepIndex(records.get(index)) <= getStepIndex(records.get(index - 1));
+        }
+        return repeatsStep;
     }
 
     static int getStepIndex(LoadedRecord record) {
