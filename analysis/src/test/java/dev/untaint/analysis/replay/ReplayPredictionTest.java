@@ -70,22 +70,18 @@ class ReplayPredictionTest extends ReplayCaseTestBase {
         assertThat(findStopReason(id)).isEqualTo(expected);
     }
 
-    /** The callee asks for its field, and meanwhile loses its caller's wrong prediction. */
+    /** Each new field takes a task. So "error" returns to 0 late, while the new callee of "compare" still asks. */
     @Test
     void callThatIsRetractedWhileItRunsIsNotRequestedAgain() {
-        define(
-                "readMany",
-                (step, _) -> reply(IntStream.range(0, 20)
-                        .mapToLong(index -> getNumber(step, "field" + index))
-                        .sum()));
-        define("echo", (_, locals) -> reply(Long.parseLong(locals.input)));
+        define("readMany", (step, _) -> reply(sumFields(step, 30)));
+        define("echo", (step, locals) -> reply(locals.input.equals("1") ? 1 : sumFields(step, 10)));
         define(
                 "copy",
                 (step, _) -> call("other", "echo", getNumber(step, "flag")),
-                (step, _) -> setNumber(step, "copy", getReply(step)));
+                (step, _) -> setNumber(step, "error", getReply(step) - getNumber(step, "flag")));
         define(
                 "compare",
-                (step, _) -> getNumber(step, "flag") == getNumber(step, "copy") ? DONE : call("third", "readMany", ""),
+                (step, _) -> getNumber(step, "error") == 0 ? DONE : call("third", "readMany", ""),
                 (_, _) -> DONE);
         forge("k", "set", "flag=1");
         run("k", "copy", "");
@@ -126,6 +122,10 @@ class ReplayPredictionTest extends ReplayCaseTestBase {
 
         assertThat(findValue("other", "flag")).isNull();
         assertThat(findValue("k", "seen")).isZero();
+    }
+
+    private static long sumFields(StepContext step, int fieldCount) {
+        return IntStream.range(0, fieldCount).mapToLong(index -> getNumber(step, "field" + index)).sum();
     }
 
     private static StepResult fillKey(StepContext step) {
