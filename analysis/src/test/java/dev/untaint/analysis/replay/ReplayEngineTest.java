@@ -110,10 +110,13 @@ class ReplayEngineTest extends ReplayEngineTestBase {
             step.add("balance", callerReads ? 99 : getNumber(step, "rate"));
             return DONE;
         });
-        define("child", step -> {
-            step.get(callerReads ? "rate" : "other");
-            return call("s0", "k", "credit");
-        }, _ -> DONE);
+        define(
+                "child",
+                step -> {
+                    step.get(callerReads ? "rate" : "other");
+                    return call("s0", "k", "credit");
+                },
+                _ -> DONE);
         var sender = new RequestInfo(cluster.createId(), Ids.NONE, "ada", TraceId.NONE);
         var send = new Op.Send(cluster.createId(), "s0", "k", "child", new byte[0], 0);
         for (boolean isLost : List.of(true, false)) {

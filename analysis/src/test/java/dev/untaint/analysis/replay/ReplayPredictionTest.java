@@ -125,7 +125,9 @@ class ReplayPredictionTest extends ReplayCaseTestBase {
     }
 
     private static long sumFields(StepContext step, int fieldCount) {
-        return IntStream.range(0, fieldCount).mapToLong(index -> getNumber(step, "field" + index)).sum();
+        return IntStream.range(0, fieldCount)
+                .mapToLong(index -> getNumber(step, "field" + index))
+                .sum();
     }
 
     private static StepResult fillKey(StepContext step) {

@@ -130,7 +130,9 @@ public final class CallStore {
         // The callee of a resumable request may have run twice, if a loss of its caller's records was accepted.
         boolean isWholeCall = details.stepIndex() == 0
                 && details.callOutcome() != null
-                && (address.path().isEmpty() || (details.keyedRun() == null && record.getStep().request().parentId() == Ids.NONE));
+                && (address.path().isEmpty()
+                        || (details.keyedRun() == null
+                                && record.getStep().request().parentId() == Ids.NONE));
         if (call == null && (record.isStandalone() || isWholeCall)) {
             call = loadCall(address, List.of(record), record.order.epoch(), null);
         } else if (call != null && details.stepIndex() == 0 && call.timestamp != record.order.timestamp()) {

@@ -52,7 +52,8 @@ public final class Original {
         int previousIndex = -1;
         for (LoadedRecord record : records) {
             int index = hasRunTwice ? previousIndex + 1 : getStepIndex(record);
-            List<Suspension> suspensions = hasRunTwice ? List.of() : record.getStep().details().suspensions();
+            List<Suspension> suspensions =
+                    hasRunTwice ? List.of() : record.getStep().details().suspensions();
             if (index <= previousIndex || suspensions.size() > index) {
                 throw new ReplayRefusedException("request "
                         + Ids.formatRequestId(record.getStep().request().id()) + " has inconsistent records of step "
