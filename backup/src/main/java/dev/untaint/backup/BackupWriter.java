@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds backups of a running cluster to a repository. The first one starts at a new base for each log, and reuses the
- * files of the repository's newest backup. So does the next one after the store has lost a file. It may be killed at any
- * time. One thread may use it.
+ * files of the repository's newest backup. So does the next one after the store has lost a file. It may be killed at
+ * any time. One thread may use it.
  */
 public final class BackupWriter implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);

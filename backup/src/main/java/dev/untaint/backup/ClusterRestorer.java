@@ -24,7 +24,9 @@ public final class ClusterRestorer {
     private static final String PLAN_FILE_NAME = "restore.json";
     private static final int MAX_CONCURRENT_GROUPS = 4;
 
-    /** What all hosts must agree on, so that their replicas are equal. Only the audit log gets {@code restoreMillis}. */
+    /**
+     * What all hosts must agree on, so that their replicas are equal. Only the audit log gets {@code restoreMillis}.
+     */
     record Plan(String manifest, long restoreMillis) {}
 
     private ClusterRestorer() {}

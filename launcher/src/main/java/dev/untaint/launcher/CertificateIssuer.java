@@ -209,7 +209,10 @@ public final class CertificateIssuer {
         writeCredential(file, keys, signCertificate(builder, keys.getPrivate()));
     }
 
-    /** Tokens outlast certificates, so the key is never replaced. With new authorities TLS starts now, and the key ends with that time, before which tokens had no secret key. */
+    /**
+     * Tokens outlast certificates, so the key is never replaced. With new authorities TLS starts now, and the key ends
+     * with that time, before which tokens had no secret key.
+     */
     private void createCauseKey(boolean startsTls) throws IOException {
         if (!Files.exists(tls.getCauseKeyFile())) {
             byte[] key = new byte[CAUSE_KEY_BYTES];

@@ -179,7 +179,7 @@ public final class BackupCommand {
                     id.asString(), repair -> repair.isDone() || repair.isCancelled() || repair.isPlanned());
             if (!status.isDone()) {
                 throw new IllegalArgumentException(
-                        "the effects are still held, since repair %s is %s: %s. Apply a repair, or repeat this command to release them without one"
+                        "the effects are still held, since repair %s is %s: %s. Apply a repair, or repeat this command"
                                 .formatted(status.getId(), status.getState(), status.getReason()));
             }
         }

@@ -71,7 +71,9 @@ public final class PolicyControl {
         }
     }
 
-    /** A lost replay may have cancelled effects, and requests of any group can read the values that it had corrected. */
+    /**
+     * A lost replay may have cancelled effects, and requests of any group can read the values that it had corrected.
+     */
     private void reconcileReapplicationHold() {
         Policy policy = getPolicy();
         if (!groups.listLostEpochs().isEmpty()) {

@@ -71,7 +71,9 @@ public final class CauseTokens {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
     }
 
-    /** Throws {@link UntaintException} unless this cluster, or one that it was restored from, has signed {@code token}. */
+    /**
+     * Throws {@link UntaintException} unless this cluster, or one that it was restored from, has signed {@code token}.
+     */
     public Cause verify(String token) {
         byte[] bytes;
         try {

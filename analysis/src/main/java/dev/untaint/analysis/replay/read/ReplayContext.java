@@ -69,7 +69,9 @@ public final class ReplayContext {
                 .toList();
     }
 
-    /** Returns whether a repair whose revisions are lost has held that child, so that an operator may have released it. */
+    /**
+     * Returns whether a repair whose revisions are lost has held that child, so that an operator may have released it.
+     */
     public boolean mayHaveBeenHeld(ChildBinding binding) {
         return !job.setup().lostEpochs().isEmpty()
                 && earlier.listNewestFirst().stream()
