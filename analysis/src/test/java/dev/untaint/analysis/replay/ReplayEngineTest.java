@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.CallId;
+import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.Rerun;
@@ -14,12 +15,14 @@ import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
+import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.task.ItemResult;
 import java.util.List;
 import java.util.Objects;
@@ -448,6 +451,74 @@ class ReplayEngineTest extends ReplayEngineTestBase {
         assertEquals(new Value.Int(80), getValue("balance"));
         createRepair(cluster, RepairKind.REVERT).commit();
         assertEquals(new Value.Int(99), getValue("balance"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertRestoresTheEmitThatAnEarlierReleaseHasDeferredUnlessItWasListed(boolean isListed) {
+        define("pay", ReplayEngineTest::addRate);
+        var emit = new Op.Emit(cluster.createId(), "mail", new byte[] {7}, 0);
+        var pairing = new StepDetails.PairedEmit.Pairing(emit.type(), 0, Ids.NONE, 0, false);
+        cluster.recordFilter = step ->
+                replacePairedEmits(step, List.of(new StepDetails.PairedEmit(0, emit.effectId(), true, false, pairing)));
+        long id = run("ada", "pay");
+        ShardInfo shard = cluster.getOwner("s0", "k");
+        cluster.append(
+                shard,
+                new StreamRecord.EmitsDeferred(
+                        "k",
+                        "pay",
+                        new RequestInfo(id, Ids.NONE, "ada", TraceId.NONE),
+                        KeyedRun.create(id),
+                        0,
+                        List.of(new StreamRecord.DeferredEmit(emit, Ids.NONE))));
+        if (isListed) {
+            cluster.append(
+                    shard,
+                    new StreamRecord.Withheld(
+                            0, id, id, "k", WithheldKind.CHANGED_EFFECT, emit.type(), emit.effectId(), emit.payload()));
+        }
+        replay();
+
+        TestRepair revert = createRepair(cluster, RepairKind.REVERT);
+        revert.commit();
+
+        assertEquals(
+                isListed ? List.of() : List.of((byte) 7),
+                revert.emits.values().stream()
+                        .flatMap(item -> item.call().emits().stream())
+                        .map(corrected -> corrected.payload()[0])
+                        .toList());
+    }
+
+    /** Release 0.2.0 has left an emit that repeated an effect out of a resubmitted request's ops. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rerunsARequestWithAnOmittedRepetitionOnlyIfItRepeatsThatEmit(boolean dependsOnRate) {
+        long effectId = cluster.createId();
+        boolean[] isLive = {true};
+        define("pay", step -> {
+            byte[] payload = {(byte) (dependsOnRate ? getNumber(step, "rate") : 99)};
+            if (!isLive[0]) {
+                step.emit("mail", payload, 0);
+            }
+            return addRate(step);
+        });
+        long digest = Rerun.PriorEffect.computeDigest(new byte[] {99});
+        var pairing = new StepDetails.PairedEmit.Pairing("mail", digest, effectId, digest, false);
+        cluster.recordFilter =
+                step -> replacePairedEmits(step, List.of(new StepDetails.PairedEmit(0, effectId, true, true, pairing)));
+        long id = run("ada", "pay");
+        isLive[0] = false;
+
+        TestRepair repair = replay();
+
+        if (dependsOnRate) {
+            assertStopped(StopReason.WITHHELD_EMIT, id, repair);
+        } else {
+            assertEquals(new Value.Int(80), getValue("balance"));
+            assertEquals(List.of(), List.copyOf(repair.emits.values()));
+        }
     }
 
     private static StreamRecord.Step replacePairedEmits(

@@ -193,7 +193,9 @@ public record EffectPairing(
         return new EffectPairing(key, source, kind, effect, emit, status, false, reconciliation);
     }
 
-    /** Applies the status that the effect would have without an emit. With one, it says only whether it is abandoned. */
+    /**
+     * Applies the status that the effect would have without an emit. With one, it says only whether it is abandoned.
+     */
     public EffectPairing withRemovalStatus(EffectStatus other) {
         Effect resolved = Objects.requireNonNull(effect).withAbandoned(other == EffectStatus.UNKNOWN);
         return new EffectPairing(

@@ -94,7 +94,9 @@ public sealed interface StreamRecord {
                     : withheld;
         }
 
-        /** Returns the ops in program order, with the omitted deferred emits, which have no payload and no delay here. */
+        /**
+         * Returns the ops in program order, with the omitted deferred emits, which have no payload and no delay here.
+         */
         public List<Op> listProgramOps() {
             List<StepDetails.DeferredOp> deferredOps = listDeferredOps();
             if (deferredOps.isEmpty()) {
@@ -378,8 +380,8 @@ public sealed interface StreamRecord {
     record EmitReleased(int epoch, String key, long effectId) implements RepairRecord {}
 
     /**
-     * Says whether an abandoned effect was executed, by a sign-off or by the success of its last attempt. It follows the
-     * effect's new pairings. {@code epoch} is the shard's.
+     * Says whether an abandoned effect was executed, by a sign-off or by the success of its last attempt. It follows
+     * the effect's new pairings. {@code epoch} is the shard's.
      */
     @Tag(111)
     record EffectOutcomeRecorded(int epoch, String key, long effectId, boolean isExecuted) implements RepairRecord {}
@@ -394,8 +396,8 @@ public sealed interface StreamRecord {
     }
 
     /**
-     * Follows a step of a new run, and keeps the attempts of its {@code effects} from starting. Each later gets an {@link
-     * EffectAdmitted} or an {@link EmitHeld} record, unless a repair cancels it first.
+     * Follows a step of a new run, and keeps the attempts of its {@code effects} from starting. Each later gets an
+     * {@link EffectAdmitted} or an {@link EmitHeld} record, unless a repair cancels it first.
      */
     @Tag(113)
     record EffectsDeferred(

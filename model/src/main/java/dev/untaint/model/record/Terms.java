@@ -90,7 +90,10 @@ public final class Terms {
         return 3L << HASH_BITS;
     }
 
-    /** Like {@link #ofKeyRevisions}, for the first steps of the consequences of a request's effects, and for the releases that replace those effects. */
+    /**
+     * Like {@link #ofKeyRevisions}, for the first steps of the consequences of a request's effects, and for the
+     * releases that replace those effects.
+     */
     public static long ofConsequences(long requestId) {
         return (4L << HASH_BITS) | shortenTerm(requestId);
     }

@@ -56,10 +56,15 @@ public final class RecordedStep implements KeyView {
         ResumePoint point = record == null ? null : record.details().resumePoint();
         if (record != null && point != null) {
             point.observedFields().forEach(observed -> values.put(observed.field(), observed.value()));
-            for (StepDetails.PairedEmit paired : record.listOmittedEmits()) {
-                ids.add(paired.outputIndex(), paired.effectId());
-                withheldIds.add(paired.effectId());
-            }
+            addOmittedEmits(record.listOmittedEmits());
+        }
+    }
+
+    /** Adds the ids of the emits that the ops lack. */
+    public void addOmittedEmits(List<StepDetails.PairedEmit> emits) {
+        for (StepDetails.PairedEmit paired : emits) {
+            ids.add(paired.outputIndex(), paired.effectId());
+            withheldIds.add(paired.effectId());
         }
     }
 

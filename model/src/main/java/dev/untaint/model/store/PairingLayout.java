@@ -75,8 +75,8 @@ public final class PairingLayout {
     }
 
     /**
-     * Returns the keys that must be deleted together, if nothing needs an entry of {@code table} once the closures up to
-     * {@code expiredEpoch} have left the history. An effect without its emit would count as one that has lost it.
+     * Returns the keys that must be deleted together, if nothing needs an entry of {@code table} once the closures up
+     * to {@code expiredEpoch} have left the history. An effect without its emit would count as one that has lost it.
      */
     public static List<byte[]> listExpiredKeys(Table table, byte[] entryKey, byte[] value, int expiredEpoch) {
         if (table != Table.PAIRED_EFFECT) {
@@ -92,7 +92,9 @@ public final class PairingLayout {
                 : List.of(entryKey, createEmitKey(pairing.key(), pairing.emit()));
     }
 
-    /** Returns whether no repair pairs {@code pairing} again. A person has yet to decide about a held or changed emit. */
+    /**
+     * Returns whether no repair pairs {@code pairing} again. A person has yet to decide about a held or changed emit.
+     */
     public static boolean isExpired(EffectPairing pairing, int expiredEpoch) {
         // The emit of a late pairing may follow the repair of its epoch, but precedes the next.
         return pairing.source().epoch() + (pairing.source().isLate() ? 1 : 0) <= expiredEpoch

@@ -8,6 +8,7 @@ import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.ResumePoint;
+import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem.OperationCall;
 import java.util.List;
@@ -83,6 +84,7 @@ public sealed interface TaskItem {
      * @param endDigest see {@link dev.untaint.model.record.Suspension#digest}
      * @param timeMillis that of the call's previous record or of its start, if the step has no record
      * @param timestamp 0 if the step has no record
+     * @param omittedEmits those with which a resubmission of release 0.2.0 has repeated effects, and which the ops lack
      */
     record OriginalStep(
             List<RecordedOutput> replies,
@@ -90,7 +92,8 @@ public sealed interface TaskItem {
             List<ResumePoint.ObservedField> observedFields,
             int endDigest,
             long timeMillis,
-            long timestamp) {}
+            long timestamp,
+            List<StepDetails.PairedEmit> omittedEmits) {}
 
     /**
      * What the engine expects a call to see. It validates the result, so a wrong or missing prediction costs only time.

@@ -263,7 +263,8 @@ class ReplayedHandlersTest {
                 List.of(new ResumePoint.ObservedField("rate", new Value.Int(99))),
                 0,
                 1,
-                1);
+                1,
+                List.of());
         var call = new TaskItem.RunCall(
                 new RequestInfo(1, Ids.NONE, "ada", TraceId.NONE),
                 "",

@@ -122,7 +122,9 @@ final class EmitPairing {
         return deferredEffects;
     }
 
-    /** Returns the id that the handler gets: that of the effect that {@code emit} repeats, or its own if it is deferred. */
+    /**
+     * Returns the id that the handler gets: that of the effect that {@code emit} repeats, or its own if it is deferred.
+     */
     long withholdEmit(Op.Emit emit, int outputIndex) {
         if (rule == null) {
             rule = loadRule();

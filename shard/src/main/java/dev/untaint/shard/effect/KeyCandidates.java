@@ -113,7 +113,9 @@ final class KeyCandidates {
                                                 .getEffectId()))));
     }
 
-    /** Visits the pairings of the changed calls' earlier emits: the held ones that {@code areRepeated}, or the others. */
+    /**
+     * Visits the pairings of the changed calls' earlier emits: the held ones that {@code areRepeated}, or the others.
+     */
     void forEachLostEmit(boolean areRepeated, Consumer<EffectPairing> action) {
         for (int index = 0; index < lostEmits.size(); index++) {
             if ((keptLostEmits.get(index) == 1) == areRepeated) {

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * in {@link EffectHolds} -> deferred -> in {@link EffectHolds}                       while its request runs
  * waiting -> draining -> waiting                                                    during a split
  * waiting -> suspended -> waiting                                                   after a restore or a loss
- * waiting -> undecided -> waiting                                                   while a new run's effect is deferred
+ * waiting -> undecided -> waiting                                                   while a new run defers it
  * </pre>
  */
 public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
@@ -282,7 +282,9 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         return attempting.stream().anyMatch(entry -> entry.id == effectId);
     }
 
-    /** Tells {@code action} whether an attempt has succeeded, when the state may no longer be {@link State#ATTEMPTING}. */
+    /**
+     * Tells {@code action} whether an attempt has succeeded, when the state may no longer be {@link State#ATTEMPTING}.
+     */
     public void awaitAttempt(long effectId, Consumer<Boolean> action) {
         PendingEffect entry = entries.get(effectId);
         if (entry != null && entry.state == State.ATTEMPTING) {

@@ -166,8 +166,8 @@ public final class PairingRecorder {
     }
 
     /**
-     * Records whether the effect of {@code stored}, which has an unknown outcome, was executed. If not, its emit is held
-     * on the worklist of {@code worklistEpoch}. It records nothing if the shard has run out of ids.
+     * Records whether the effect of {@code stored}, which has an unknown outcome, was executed. If not, its emit is
+     * held on the worklist of {@code worklistEpoch}. It records nothing if the shard has run out of ids.
      */
     void recordOutcome(EffectPairing stored, boolean isExecuted, int worklistEpoch) {
         List<EffectPairing> pairings =

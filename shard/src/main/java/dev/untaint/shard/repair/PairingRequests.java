@@ -31,8 +31,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the admin API's requests about pairings: the preview of a plan, the release of held effects, and the outcomes of
- * abandoned ones. A shard that cannot serve one now does not respond, and the log node repeats it. Owner thread only.
+ * Serves the admin API's requests about pairings: the preview of a plan, the release of held effects, and the outcomes
+ * of abandoned ones. A shard that cannot serve one now does not respond, and the log node repeats it. Owner thread
+ * only.
  */
 public final class PairingRequests {
     private static final int MAX_ACTIVE_PREVIEWS = 64;
@@ -148,14 +149,14 @@ public final class PairingRequests {
     }
 
     /**
-     * Repeats {@code read} in the background, and {@code write}, until that returns true because it has found nothing to
-     * change. So a response names only what is durable.
+     * Repeats {@code read} in the background, and {@code write}, until that returns true because it has found nothing
+     * to change. So a response names only what is durable.
      */
     private <T> void runUpdateStep(BooleanSupplier isAllowed, Supplier<T> read, Predicate<T> write) {
         long recordCount = repair.pairings.getRecordCount();
         session.stream.awaitDurable(
                 session.stream.getLastPosition(),
-                () -> session.storeWriter.submit(read::get, session.guard(result -> {
+                () -> session.storeWriter.submit(read, session.guard(result -> {
                     // A new run may have paired one of the effects meanwhile.
                     boolean isCurrent = recordCount == repair.pairings.getRecordCount();
                     updating = isAllowed.getAsBoolean() && !(isCurrent && write.test(result));

@@ -2,9 +2,11 @@ package dev.untaint.shard.replay;
 
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem.OperationCall;
@@ -56,6 +58,9 @@ final class CorrectedRun extends HandlerRun {
     private final PredictedKey key;
     private final Map<Long, TaskItem.PredictedReply> repliesByCallee = new HashMap<>();
     private final ReplyGuesser replyGuesser = new ReplyGuesser();
+    /** The original's {@link OriginalRun#omittedEmits} that this run has yet to repeat. */
+    private final List<Op.Emit> omittedEmits;
+
     private final RerunClock clock = new RerunClock();
 
     /** Of the running step, or the next. */
@@ -89,6 +94,9 @@ final class CorrectedRun extends HandlerRun {
                         : Objects.requireNonNull(original).recorded.input());
         this.original = original;
         this.predictions = predictions;
+        omittedEmits = original == null || original.omittedEmits.isEmpty()
+                ? List.of()
+                : new ArrayList<>(original.omittedEmits);
         correspondence = new Correspondence(call, original);
         encodings = original == null ? new RecordedEncodings() : original.encodings;
         key = new PredictedKey(call.key(), predictions, carried);
@@ -202,15 +210,39 @@ final class CorrectedRun extends HandlerRun {
     }
 
     @Override
+    public long withholdEmit(Op.Emit emit) {
+        for (int index = 0; index < omittedEmits.size(); index++) {
+            Op.Emit omitted = omittedEmits.get(index);
+            if (omitted.type().equals(emit.type())
+                    && omitted.delayMillis() == emit.delayMillis()
+                    && Arrays.equals(omitted.payload(), emit.payload())) {
+                return omittedEmits.remove(index).effectId();
+            }
+        }
+        return Ids.NONE;
+    }
+
+    /** Returns whether the call has ended without one of the omitted emits, which no pairing would then report. */
+    private boolean hasLostOmittedEmit() {
+        return output != null
+                && original != null
+                && !original.omittedEmits.isEmpty()
+                && (!omittedEmits.isEmpty() || output.outcome() != Outcome.OK);
+    }
+
+    @Override
     void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
         long derivedTimeMillis = clock.endStep(ended.hasReadTime());
         List<OutgoingCall> calls = new ArrayList<>();
         List<Op> restoredOps = encodings.restoreOps(ops);
         steps.add(createStep(restoredOps, derivedTimeMillis, calls));
-        if (exceedsResult(ended, result)) {
+        StopReason reason = exceedsResult(ended, result)
+                ? StopReason.LIMIT_EXCEEDED
+                : hasLostOmittedEmit() ? StopReason.WITHHELD_EMIT : null;
+        if (reason != null) {
             // The engine validates what a stopping step has observed, but not a result that it does not get.
             output = null;
-            stopReason = StopReason.LIMIT_EXCEEDED;
+            stopReason = reason;
             restoredOps = encodings.restoreOps(ended.getObservations());
             steps.set(steps.size() - 1, createStep(restoredOps, derivedTimeMillis, calls));
         }

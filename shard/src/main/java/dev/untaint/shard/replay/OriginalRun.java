@@ -1,9 +1,12 @@
 package dev.untaint.shard.replay;
 
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.Rerun;
+import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.replay.Observations;
 import dev.untaint.model.replay.OriginalOutline;
@@ -77,6 +80,9 @@ final class OriginalRun extends HandlerRun {
     final BitSet timedSteps = new BitSet();
     final RecordedEncodings encodings = new RecordedEncodings();
 
+    /** The emits that the handler has made, and that the records' ops lack. */
+    final List<Op.Emit> omittedEmits = new ArrayList<>(0);
+
     /** The reads that have got a guess. */
     final Set<TaskItem.FurtherRead> unknownReads = new LinkedHashSet<>();
 
@@ -85,6 +91,7 @@ final class OriginalRun extends HandlerRun {
     /** If the version that ran has an op or reads the time, a callee without a record has lost that record. */
     private final boolean isOriginalVersion;
 
+    private int omittedEmitCount;
     private RecordedStep view = new RecordedStep(List.of(), List.of());
 
     OriginalRun(
@@ -115,6 +122,8 @@ final class OriginalRun extends HandlerRun {
     @Override
     KeyView openStep() {
         view = new RecordedStep(getRecord().ops(), getRecord().observedFields());
+        view.addOmittedEmits(getRecord().omittedEmits());
+        omittedEmitCount += getRecord().omittedEmits().size();
         return recorded.outcome() == Outcome.INVALID_REQUEST
                         && getRecord().ops().contains(new Op.GetAll())
                 ? new WholeKey(view)
@@ -152,6 +161,21 @@ final class OriginalRun extends HandlerRun {
     }
 
     @Override
+    public long withholdEmit(Op.Emit emit) {
+        for (StepDetails.PairedEmit omitted : getRecord().omittedEmits()) {
+            StepDetails.PairedEmit.Pairing recordedEmit = omitted.pairing();
+            if (omitted.effectId() == emit.effectId()
+                    && recordedEmit != null
+                    && recordedEmit.type().equals(emit.type())
+                    && recordedEmit.payloadDigest() == Rerun.PriorEffect.computeDigest(emit.payload())) {
+                omittedEmits.add(emit);
+                return emit.effectId();
+            }
+        }
+        return Ids.NONE;
+    }
+
+    @Override
     void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
         TaskItem.OriginalStep record = getRecord();
         boolean hasRecord = record.timestamp() != Timestamps.NONE;
@@ -174,7 +198,9 @@ final class OriginalRun extends HandlerRun {
             // A run with another seed may repeat the record by chance, and still differ in a rerun.
             stopReason = StopReason.SEED_MISSING;
             return;
-        } else if (!encodings.matchOps(record.ops(), ops) || !hasRecordedEnd(result)) {
+        } else if (!encodings.matchOps(record.ops(), ops)
+                || omittedEmits.size() != omittedEmitCount
+                || !hasRecordedEnd(result)) {
             stopReason = mismatchReason;
             return;
         } else if (output != null && !recorded.matchesReply(output)) {

@@ -30,11 +30,13 @@ final class CallRevisions {
     private final CallScope scope;
     private final Children children;
     private final DuplicateEmits duplicateEmits;
+    private final CancelledEmits cancelledEmits;
 
     CallRevisions(CallScope scope, Children children) {
         this.scope = scope;
         this.children = children;
         duplicateEmits = new DuplicateEmits(scope.fields.records);
+        cancelledEmits = new CancelledEmits(scope);
     }
 
     /** Returns whether a call that runs to its end has other steps or orders than before the repair. */
@@ -81,7 +83,10 @@ final class CallRevisions {
                 !OpComparison.areSameActions(baseOutputs, outputs),
                 isRoot ? findOutput(data, data.findBaseExecution()) : null,
                 isRoot && !isRemoved ? findOutput(data, data.chosen) : null,
-                hasEmit(outputs) || hasEmit(originalOutputs) || hasEmit(baseOutputs)
+                hasEmit(outputs)
+                                || hasEmit(originalOutputs)
+                                || hasEmit(baseOutputs)
+                                || data.original.records.stream().anyMatch(CancelledEmits::mayHaveEmits)
                         ? createEmits(data, originalOutputs, isRequestRemoved)
                         : null,
                 deliveries,
@@ -250,7 +255,9 @@ final class CallRevisions {
         List<FeedItem.CorrectedEmit> emits = new ArrayList<>(1);
         for (PlacedStep step : data.placed) {
             StepOrder order = step.site().order();
-            for (Op op : step.getOps()) {
+            List<Op> ops = new ArrayList<>(step.getOps());
+            ops.addAll(cancelledEmits.listEmits(step.site().record()));
+            for (Op op : ops) {
                 if (op instanceof Op.Emit emit) {
                     emits.add(new FeedItem.CorrectedEmit(
                             emit.type(),

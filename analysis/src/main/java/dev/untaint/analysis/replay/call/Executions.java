@@ -231,7 +231,8 @@ final class Executions {
                     record == null
                             ? Timestamps.getTimeMillis(order.timestamp())
                             : record.getStep().timeMillis(),
-                    record == null ? Timestamps.NONE : record.getStep().timestamp()));
+                    record == null ? Timestamps.NONE : record.getStep().timestamp(),
+                    record == null ? List.of() : record.getStep().listOmittedEmits()));
         }
         byte[] input = original.records.isEmpty()
                 ? Objects.requireNonNull(data.links.binding).originalInput()

@@ -80,9 +80,15 @@ public final class LoadedRecord {
         return lacksHandler() ? "@" + timestamp : getStep().callPath();
     }
 
-    /** Returns whether the ops lack an emit of the handler, as up to schema version 11. */
+    /**
+     * Returns whether the ops lack an emit, as up to schema version 11, for which no rerun can account. One that has
+     * repeated an effect stays valid while its call repeats it, and a root call runs whenever its request does.
+     */
     public boolean hasWithheldEmit() {
-        return !getStep().listOmittedEmits().isEmpty();
+        return getStep().listOmittedEmits().stream()
+                .anyMatch(emit -> emit.isListed()
+                        || emit.pairing() == null
+                        || !getStep().callPath().isEmpty());
     }
 
     public StepAccesses getAccesses() {

@@ -37,7 +37,10 @@ public final class Worklist {
     /** The category of such a row has the receiving service, and the handler as its type. */
     public static final String HELD_CHILD_STATUS = "held_child";
 
-    /** A command that an unchanged effect has caused is undone, or was refused. The category has its handler as its type. */
+    /**
+     * A command that an unchanged effect has caused is undone, or was refused. The category has its handler as its
+     * type.
+     */
     public static final String MISSING_CONSEQUENCE_STATUS = "missing_consequence";
 
     /** The repair itself lists all rows with these. */

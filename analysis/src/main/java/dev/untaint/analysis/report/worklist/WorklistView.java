@@ -28,8 +28,8 @@ import java.util.stream.Stream;
  * SETTLED      if its last sign-off is of a version that was not settled: a person may have to take an action back
  * </pre>
  *
- * <p>In any state, it is open while it {@link Worklist#awaitsOutcome awaits its outcome}. The row of an unchanged effect
- * asks for nothing else, and that of an effect that was not executed for nothing at all.
+ * <p>In any state, it is open while it {@link Worklist#awaitsOutcome awaits its outcome}. The row of an unchanged
+ * effect asks for nothing else, and that of an effect that was not executed for nothing at all.
  */
 public final class WorklistView {
     /** A sign-off names up to this many rows of a category, and beyond that the shorter of two lists. */
@@ -174,7 +174,9 @@ public final class WorklistView {
                 .anyMatch(signed -> signed.entry.version != VOID_VERSION);
     }
 
-    /** Returns the rows of {@code category} with an event or an outcome, or that a sign-off names. All others are alike. */
+    /**
+     * Returns the rows of {@code category} with an event or an outcome, or that a sign-off names. All others are alike.
+     */
     private LongSet listSpecialIds(Category category) {
         LongStream omittedIds = entriesByCategory.getOrDefault(category, List.of()).stream()
                 .flatMapToLong(entry -> entry.omittedIds.longStream());

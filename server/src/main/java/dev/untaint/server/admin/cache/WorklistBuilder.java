@@ -39,13 +39,18 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Computes one {@link WorklistSection} from the parts of all log groups. */
 public final class WorklistBuilder {
-    /** Lists the withheld emits of all epochs up to {@code last_epoch}, and what follows the repair of {@code epoch}. */
+    /**
+     * Lists the withheld emits of all epochs up to {@code last_epoch}, and what follows the repair of {@code epoch}.
+     */
     public static final String CHANGES_PART = "worklist/changes";
 
     /** Lists the effects of the repair of {@code epoch} after its records have begun to expire. */
     public static final String EXPIRED_PART = "worklist/expired";
 
-    /** Lists the child requests that the repair of {@code epoch} holds or has held, and the rows of emits that are in no report. */
+    /**
+     * Lists the child requests that the repair of {@code epoch} holds or has held, and the rows of emits that are in no
+     * report.
+     */
     public static final String HELD_PART = "worklist/held";
 
     /** Lists the descendants of reconcilers that have failed in {@code epoch}. */
@@ -241,8 +246,8 @@ public final class WorklistBuilder {
     }
 
     /**
-     * A withheld emit, which its step lacks, is on the worklist of its epoch, unless it repeats an effect. Either is also
-     * on the worklist of each repair that undoes its request.
+     * A withheld emit, which its step lacks, is on the worklist of its epoch, unless it repeats an effect. Either is
+     * also on the worklist of each repair that undoes its request.
      */
     private void addWithheldEmit(ObjectNode row) {
         int epoch = row.remove(EPOCH_MEMBER).asInt();

@@ -83,10 +83,10 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
                 && last.status().equals(Worklist.UNCHANGED_STATUS)
                 && worklist.awaitsOutcome(id)
                 && worklist.outcomes.findKey(id) != null;
-        boolean isHeld = last == null || last.status().equals(Worklist.RESTORED_STATUS)
+        boolean isHeld = (last == null || last.status().equals(Worklist.RESTORED_STATUS))
                 ? STATUSES.contains(category.status())
-                : last.status().equals(WorklistBuilder.RELEASED_STATUS)
-                        && (STATUSES.contains(category.status()) || worklist.outcomes.findKey(id) != null);
+                : (last.status().equals(WorklistBuilder.RELEASED_STATUS)
+                        && (STATUSES.contains(category.status()) || worklist.outcomes.findKey(id) != null));
         return (isHeld || isRepeatedByNewRun)
                 && worklist.outcomes.findOutcome(id) != RowOutcomes.Outcome.NOT_EXECUTED
                 && view.listSignOffs(id, category).isEmpty();
