@@ -26,7 +26,7 @@ class KeyedExchangeTest extends ShardFixture {
         completeAfterOutage(301_000);
     }
 
-    /** The server would answer a failed query with 503. After its command, that would end the request as interrupted. */
+    /** The server would answer a failed query with 503. After its command, that would interrupt the request. */
     @Test
     void outlastsAnOutageOfAQueryThatFollowsACommand() {
         List<Outcome> queryOutcomes = new ArrayList<>();

@@ -7,9 +7,9 @@ import dev.untaint.model.record.StreamRecord;
  * Creates the {@link Timestamps} of a shard. Owner thread only.
  *
  * <p>A record reserves a range of times before the first step that uses it. So a later owner of the stream, or of some
- * of its keys, continues after every durable step, and no step waits for a reservation. That owner's
- * commands wait until the cluster time has reached the range's end. Otherwise its timestamps would be ahead of all other
- * shards', and a replay would order the new calls of later requests before its acknowledged writes.
+ * of its keys, continues after every durable step, and no step waits for a reservation. That owner's commands wait until
+ * the cluster time has reached the range's end. Otherwise its timestamps would be ahead of all other shards', and
+ * a replay would order the new calls of later requests before its acknowledged writes.
  */
 public final class HybridClock {
     private static final long RESERVATION_MILLIS = 1_000;
@@ -46,7 +46,10 @@ public final class HybridClock {
         waitEndMillis = context.getMonotonicMillis() + RESERVATION_MILLIS;
     }
 
-    /** Returns whether commands must wait for the end of an earlier owner's reservation, at a monotonic time. A lead beyond a reservation has another cause, and no short wait ends it. */
+    /**
+     * Returns whether commands must wait for the end of an earlier owner's reservation, at a monotonic time. A lead
+     * beyond a reservation has another cause, and no short wait ends it.
+     */
     public boolean isAheadOfTime(long nowMillis) {
         long leadMillis =
                 nowMillis < waitEndMillis ? restoredLimitMillis - context.clusterClock.getMillis(nowMillis) : 0;

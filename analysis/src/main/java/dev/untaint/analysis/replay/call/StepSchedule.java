@@ -78,8 +78,8 @@ final class StepSchedule {
     }
 
     /**
-     * Returns that of the last record of the request's root, or {@link #NO_LAST_TIMESTAMP}. The replacement of an aborted
-     * child has that child's: if it were held for a sleep, its release would repeat the aborted child's effects.
+     * Returns that of the last record of the request's root, or {@link #NO_LAST_TIMESTAMP}. The replacement of an
+     * aborted child has that child's: held for a sleep, its release would repeat the aborted child's effects.
      */
     static long getLastTimestamp(CallData data) {
         CallBinding binding = data.links.binding;
