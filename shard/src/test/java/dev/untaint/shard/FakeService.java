@@ -37,6 +37,7 @@ public final class FakeService implements ServiceCode {
     final List<Attempt> executions = new ArrayList<>();
     final List<String> executedPayloads = new ArrayList<>();
     final List<Attempt> compensations = new ArrayList<>();
+    boolean hasReconciler = true;
     final List<Invocation> invocations = new ArrayList<>();
     boolean hasMaxOperation = true;
     boolean hasEffectTypes = true;
@@ -165,7 +166,7 @@ public final class FakeService implements ServiceCode {
 
     @Override
     public Set<String> getReconciledTypes() {
-        return hasEffectTypes ? Set.of("payout") : Set.of();
+        return hasEffectTypes && hasReconciler ? Set.of("payout") : Set.of();
     }
 
     /** Adds the difference to field "n". The payloads "fail" and "hang" make it do that instead. */

@@ -15,6 +15,7 @@ import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.model.store.KeyFilter;
+import dev.untaint.protocol.message.InspectionMessage;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -56,6 +57,25 @@ class ReconcilerTest extends PairingFixture {
         assertThat(getSteps().getLast().request().id())
                 .isEqualTo(getResponse(held).requestId());
         assertThat(getBody(query)).isEqualTo(new Value.Int(2).toString());
+    }
+
+    /** The second repair keeps the paired payload, so it books nothing. */
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 0"})
+    void unexecutedEffectReversesOnlyABookingThatWasMade(boolean hadReconciler, int expectedStepCount) {
+        service.hasReconciler = hadReconciler;
+        Emitter emitter = emit("k", "payout", 0, "99");
+        service.executions.getLast().onCompletion().accept(false);
+        repair(emitter.createRerun("80"));
+        service.hasReconciler = true;
+        repair(emitter.createRerun("80"));
+
+        group.send(new InspectionMessage.RecordOutcomes(
+                1, epoch, epoch, false, List.of(new InspectionMessage.HeldEffect("k", emitter.getEffectId()))));
+        advance(200);
+
+        assertThat(group.getRecords(StreamRecord.EffectOutcomeRecorded.class)).hasSize(1);
+        assertThat(listReconcilerSteps()).hasSize(expectedStepCount);
     }
 
     @Test

@@ -46,10 +46,15 @@ public record EffectPairing(
      * An attempted or pending effect.
      *
      * @param isAbandoned a repair has ended its attempts, and its outcome is not recorded
+     * @param wasReconciled an earlier pairing of it has had a reconciliation
      */
-    public record Effect(long id, long requestId, byte[] payload, boolean isAbandoned) {
+    public record Effect(long id, long requestId, byte[] payload, boolean isAbandoned, boolean wasReconciled) {
+        public Effect(long id, long requestId, byte[] payload, boolean isAbandoned) {
+            this(id, requestId, payload, isAbandoned, false);
+        }
+
         public Effect withAbandoned(boolean other) {
-            return new Effect(id, requestId, payload, other);
+            return new Effect(id, requestId, payload, other, wasReconciled);
         }
     }
 
@@ -144,6 +149,13 @@ public record EffectPairing(
     /** Returns whether the outside world is as it would be without the effect, so that no emit may rely on it. */
     public boolean isReversed() {
         return status.isReversed() || isReplacedByRelease();
+    }
+
+    /** Returns the effect as its next pairing has it. Only for a pairing with an effect. */
+    public Effect getEffectForNextPairing() {
+        Effect old = Objects.requireNonNull(effect);
+        return new Effect(
+                old.id, old.requestId, old.payload, old.isAbandoned, old.wasReconciled || reconciliation != null);
     }
 
     public boolean isReconciliationDue() {

@@ -184,11 +184,9 @@ public final class PairingRecorder {
 
     private List<EffectPairing> planCancellation(EffectPairing stored) {
         EffectPairing.Source source = createLateSource();
-        EffectPairing.Effect effect = Objects.requireNonNull(stored.effect()).withAbandoned(false);
+        EffectPairing.Effect effect = stored.getEffectForNextPairing().withAbandoned(false);
         EffectPairing.Emit emit = stored.emit();
-        // Only a pairing with an emit can have kept the payload that an earlier one had booked.
-        boolean isBooked = stored.status() != EffectStatus.UNCHANGED
-                && (stored.reconciliation() != null || (emit != null && context.code.hasReconciler(stored.type())));
+        boolean isBooked = effect.wasReconciled() && stored.status() != EffectStatus.UNCHANGED;
         var reversal = isBooked ? new EffectPairing.Reconciliation(Ids.NONE, stored.getEmitPayload()) : null;
         var cancelled = new EffectPairing(
                 stored.key(), source, stored.kind(), effect, null, EffectStatus.CANCELLED, false, reversal);
