@@ -90,7 +90,7 @@ final class EffectPairer {
 
     private int maxPageKeys = MIN_PAGE_KEYS;
 
-    /** Of {@link #decisions} and {@link #provisionalDecisions}. */
+    /** Of the three queues of decisions. */
     private long queuedBytes;
 
     private boolean storeCaughtUp;
@@ -163,6 +163,7 @@ final class EffectPairer {
             return;
         }
         while (!provisionalReconciliations.isEmpty() && pacer.hasCapacity()) {
+            queuedBytes -= provisionalReconciliations.getFirst().estimateBytes();
             resolveStatus(provisionalReconciliations.removeFirst().pairing());
         }
         while (!provisionalDecisions.isEmpty() && resolver.hasCapacity() && pacer.hasCapacity()) {
@@ -262,7 +263,11 @@ final class EffectPairer {
             }
             for (PairingDecision decision : plans.get(index).page) {
                 queuedBytes += decision.estimateBytes();
-                (decision.isProvisional() ? provisionalDecisions : decisions).add(decision);
+                if (decision.isProvisional() && decision.pairing().isReconciliationDue()) {
+                    provisionalReconciliations.add(decision);
+                } else {
+                    (decision.isProvisional() ? provisionalDecisions : decisions).add(decision);
+                }
             }
             int nextIndex = pending.nextIndex + plans.get(index).page.size();
             if (nextIndex < plan.getDecisionCount()) {
