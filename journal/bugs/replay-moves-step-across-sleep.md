@@ -26,5 +26,5 @@ Revisions of earlier replays keep their orders until their call runs again.
 ## What is left
 
 The replacement of a child that a cutover has aborted in a sleep is not held. We tried that: the aborted child's executed effects then lose their emits, and the release repeats them, which 17 tests of `AbortedEffectsTest` showed.
-So the aborted child's last record bounds the replacement's sleeps, and the unfinished one ends early, as before. A fix must resume the replacement live after the cutover, or pair a released child's emits as a keyed command's new run does.
+So the last record of the aborted child's root bounds the replacement's sleeps. The unfinished one ends early, as before, and so do those of a callee that had not replied. A fix must resume the replacement live after the cutover, or pair a released child's emits as a keyed command's new run does.
 `ReplayOrderCasesTest.replacementOfAnAbortedChildSleepsToItsEnd` is expected to fail.

@@ -31,7 +31,7 @@ final class CallTrace {
     /** By index, for each step that does not correspond to the original's step of that index. */
     private Map<Integer, Link> links = Map.of();
 
-    /** For the root call of an original, the order of the request's last record. */
+    /** For the root call of an original, the order of its last record. */
     Order lastOrder = Order.FIRST;
     /** Null, like the input, for an original without a record until its caller has been reproduced. */
     @Nullable Target target;

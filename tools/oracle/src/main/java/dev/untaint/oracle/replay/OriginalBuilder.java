@@ -59,7 +59,7 @@ final class OriginalBuilder {
         }
         call.steps.add(new StepTrace(
                 record.order(), record.timeMillis(), false, record.actions(), readFields, new ArrayList<>(), 0));
-        if (record.order().isAfter(root.trace.lastOrder)) {
+        if (record.callPath().isEmpty()) {
             root.trace.lastOrder = record.order();
         }
         node.hasEnd = record.end() != null;
