@@ -18,8 +18,6 @@ import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.topology.LayoutChange;
-import dev.untaint.simulator.environment.SimulatedStore;
-import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Deployment;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
@@ -58,15 +56,10 @@ class ReplayVersionTest {
     }
 
     @Test
-    void statelessCalleeThatWaitsForADeploymentHasTheNewVersion() {
-        scenario.runCommand(FORGER, A, set(2));
-        scenario.getShard(B).getProcess().crash();
-        ClientRequest sale = scenario.startCommand(USER, A, new Instruction.Send(createSale(), 0));
-        assertThat(scenario.waitForOutcome(sale)).isEqualTo(Outcome.OK);
-        scenario.runFor(5_000);
-        deployment.addVersion(createVersion(10, 0));
-        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
-        scenario.runFor(10_000);
+    void statelessCalleeRightAfterADeploymentHasTheNewVersion() {
+        deployment.deployVersion(scenario.getCluster(), createVersion(10, 0));
+        scenario.waitUntilServing(A);
+        runSaleOnForgedInput();
 
         assertReplayGives(5 + 15);
     }
@@ -200,10 +193,6 @@ class ReplayVersionTest {
                         USER,
                         Program.createCommand(A, add(1)),
                         idempotencyKey));
-    }
-
-    private static Program createSale() {
-        return Program.createCommand(A, GET, CALL_PRICING, ADD_REPLY);
     }
 
     private void runSaleOnForgedInput() {

@@ -48,14 +48,9 @@ public final class Deployment {
         return "v" + version;
     }
 
-    /** Makes {@code version} that of the processes that start from now on. */
-    public void addVersion(Version version) {
-        versions.add(version);
-    }
-
     /** Adds {@code version}, and replaces all running processes at once, so that a later repair sees one version. */
     public void deployVersion(Cluster cluster, Version version) {
-        addVersion(version);
+        versions.add(version);
         cluster.getEvents().log(() -> formatVersion(getVersion()) + " is deployed: " + version);
         for (ShardNode node : cluster.getShardNodes()) {
             boolean wasDown = node.getProcess().isCrashed();
