@@ -65,7 +65,7 @@ public final class DeploymentHistory {
         retirements.forEach(change -> changeTimestamps.add(Timestamps.createFirst(change.timeMillis())));
     }
 
-    /** Returns whether a call of a request from {@code requestMillis} needs a record to be attributed to its version. */
+    /** Returns whether only a record can show the version of a call whose request is from {@code requestMillis}. */
     public static boolean needsRecord(long requestMillis, long deploymentTimestamp) {
         return deploymentTimestamp != Timestamps.NONE
                 && requestMillis

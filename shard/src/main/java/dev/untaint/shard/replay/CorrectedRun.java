@@ -120,7 +120,7 @@ final class CorrectedRun extends HandlerRun {
                 predictions.input(), steps, output == null ? null : encodings.restoreOutput(output), stopReason);
     }
 
-    /** The code of that time may have accepted the value. A failure for that would leave an honest request half done. */
+    /** The code of that time may have accepted the value. A failure would leave an honest request half done. */
     @Override
     boolean hasNewRefusal() {
         return hasRefusedValue && (original == null || !original.hasRefusedValue);

@@ -60,7 +60,7 @@ record HandlerLookup(String version, @Nullable HandlerCode code, boolean isExact
                 .orElse(names.size() - 1);
     }
 
-    /** Returns whether a version that is not in {@code names} was deployed before the first from {@code endIndex} on. */
+    /** Returns whether a version outside {@code names} was deployed before the first from {@code endIndex} on. */
     private static boolean passesMissingVersion(
             DeploymentHistory history, long timestamp, List<String> names, int endIndex) {
         return history.listVersionsAfter(timestamp).stream()
