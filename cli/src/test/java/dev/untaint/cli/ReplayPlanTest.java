@@ -68,7 +68,8 @@ class ReplayPlanTest {
         AdminClient admin = cluster.getAdminClient();
         JsonNode child = admin.getList("/v1/repairs/1/new-children?status=ran").getFirst();
         assertThat(child.path("input").asLong()).isEqualTo(7);
-        assertThat(child.path("time").isNull()).isTrue();
+        assertThat(child.path("time").stringValue())
+                .isEqualTo(child.path("due_at").stringValue());
 
         runRepair("plan", "--principal", "ada").requireSuccess();
         assertThat(admin.getList("/v1/repairs/2/requests?handler=notify"))
