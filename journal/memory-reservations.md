@@ -20,7 +20,7 @@ The tiny result of a handler's check then shrank that estimate, so it is ignored
 
 ## Admin calls
 
-Imports and feeds have a fixed part of the heap (`CallMemory`), beside the repairs' budget. In one pool, an import could take the bytes for whose lack a repair is then cancelled, and a large replay would stop all feeds.
+Imports and feeds each have a fixed part of the heap (`CallMemory`), beside the repairs' budget. In one pool, an import could take the bytes for whose lack a repair is then cancelled, and a large replay would stop all feeds.
 
 ## Work that ends nodes
 

@@ -25,6 +25,9 @@ public record AdminServices(
         GroupCalls groups,
         CallMemory callMemory,
         Supplier<ClusterFile> cluster) {
+    /** The largest body of an import fits, whatever its lines. */
+    private static final int MAX_IMPORT_BYTES = 400 << 20;
+
     public static AdminServices create(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         LocalReplicas local = new LocalReplicas(replicas);
         LeaderClient leaders = new LeaderClient(cluster, replicas.getNodeName());
@@ -35,7 +38,7 @@ public record AdminServices(
                 leaders,
                 routing,
                 new GroupCalls(routing, leaders),
-                new CallMemory(Runtime.getRuntime().maxMemory()),
+                new CallMemory("imports", 4, MAX_IMPORT_BYTES),
                 cluster);
     }
 

@@ -7,14 +7,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The part of a log node's heap for admin calls that handle stored values. It is apart from the budget of repairs, so
- * that neither can make the other fail. A call reserves once, before it allocates, and waits in turn. Thread-safe.
+ * A part of a log node's heap for one kind of admin call. It is apart from the budget of repairs and from other kinds,
+ * so that none can make another fail. A call reserves once, before it allocates, and waits in turn. Thread-safe.
  */
 public final class CallMemory {
-    private static final int HEAP_DIVISOR = 4;
-
-    /** The largest body of an import fits, whatever its lines. */
-    private static final int MAX_BYTES = 400 << 20;
 
     /** A forwarded call must start its response within {@link LeaderClient#LONG_TIMEOUT}. */
     private static final long TIMEOUT_MILLIS = 3_000;
@@ -25,12 +21,15 @@ public final class CallMemory {
         void close();
     }
 
+    private final String purpose;
     private final int maxBytes;
     private final Semaphore freeBytes;
     private final AtomicLong waitingBytes = new AtomicLong();
 
-    CallMemory(long heapBytes) {
-        maxBytes = (int) Math.min(MAX_BYTES, heapBytes / HEAP_DIVISOR);
+    /** Takes the heap divided by {@code heapDivisor}, up to {@code limitBytes}. Errors name {@code purpose}. */
+    public CallMemory(String purpose, int heapDivisor, int limitBytes) {
+        this.purpose = purpose;
+        maxBytes = (int) Math.min(limitBytes, Runtime.getRuntime().maxMemory() / heapDivisor);
         freeBytes = new Semaphore(maxBytes, true);
     }
 
@@ -64,6 +63,6 @@ public final class CallMemory {
     }
 
     private String describeLimit() {
-        return (maxBytes >> 20) + " MiB of memory for imports and change feeds";
+        return (maxBytes >> 20) + " MiB of memory for " + purpose;
     }
 }

@@ -15,6 +15,7 @@ import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.format.Spool;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.routing.CallMemory;
 import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.Routing;
@@ -72,6 +73,10 @@ public final class ChangeEndpoint {
 
     private record Reader(String actor, String service) {}
 
+    /** Its holders wait only for the disk. An import waits for shards, and a copy for other nodes. */
+    private final CallMemory readMemory = new CallMemory("reads of change feeds", 4, Math.toIntExact(2 * READ_BYTES));
+
+    private final CallMemory copyMemory = new CallMemory("pages of change feeds", 16, Math.toIntExact(READ_BYTES));
     private final AdminServices services;
     private final String clusterId;
     private final Map<Reader, Long> auditNanos = new ConcurrentHashMap<>();
@@ -187,7 +192,7 @@ public final class ChangeEndpoint {
         List<ShardPosition> next = new ArrayList<>();
         boolean hasMore = false;
         long valueBytes = services.cluster().get().settings().maxValueBytes();
-        try (var _ = services.callMemory().reserve(PARSED_VALUE_FACTOR * valueBytes, 0)) {
+        try (var _ = copyMemory.reserve(PARSED_VALUE_FACTOR * valueBytes, 0)) {
             for (Map.Entry<Integer, List<ShardPosition>> group : shardsByGroup.entrySet()) {
                 if (isFull.getAsBoolean()) {
                     omitted.addAll(group.getValue());
@@ -231,7 +236,7 @@ public final class ChangeEndpoint {
                     && position < sources.get(index).endPosition();
         });
         respond(context, (json, isFull) -> {
-            try (var _ = services.callMemory().reserve(hasRecords ? READ_BYTES : 0, 0)) {
+            try (var _ = readMemory.reserve(hasRecords ? READ_BYTES : 0, 0)) {
                 writePart(request, sources, json, isFull);
             }
         });
