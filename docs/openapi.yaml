@@ -633,6 +633,28 @@ paths:
         '202': {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/repairs/{id}/marked-children:
+    get:
+      tags: [Reports]
+      description: The child requests that a selector matches, although their senders are kept. It has no pages.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: '#/components/parameters/service'
+        - $ref: '#/components/parameters/handler'
+        - $ref: '#/components/parameters/principal'
+        - $ref: '#/components/parameters/compression'
+        - $ref: '#/components/parameters/group'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: One row per line
+          content:
+            application/jsonl: {schema: {$ref: '#/components/schemas/MarkedChild'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/repairs/{id}/orphans:
     get:
       tags: [Reports]
@@ -1684,6 +1706,7 @@ components:
         keep_pinned_writes: {type: boolean}
         allow_compensations: {type: boolean}
         allow_moved_requests: {type: boolean}
+        allow_marked_children: {type: boolean}
         allow_history_gaps: {type: boolean}
         allow_legacy_operations: {type: boolean}
         allow_other_code: {type: boolean}
@@ -1906,6 +1929,13 @@ components:
         request: {}
         outcome: {enum: [ok, unavailable, handler_failed, outcome_unknown]}
         response: {description: Null unless the outcome is `ok`.}
+
+    MarkedChild:
+      $ref: '#/components/schemas/Request'
+      required: [input, root_request_id]
+      properties:
+        input: {}
+        root_request_id: {type: [string, 'null'], description: "The client's request from which it descends. Null below a child that a replay has added."}
 
     Orphan:
       $ref: '#/components/schemas/Request'

@@ -14,3 +14,5 @@ and it knew only the keys that its own repair corrects.
 **Cost.** One small record for each call of a command that an outage fails. A failure that a callee passes on gives a row for each call.
 
 **Test.** `LostReplyTest`.
+
+A review of the fix found that a repair of new children alone seemed to start in the year 2058, so it listed no caller at all. Its reports now start at the first retained replay.

@@ -14,6 +14,8 @@ public enum ApplyOption {
     ALLOW_LEGACY_OPERATIONS,
     /** Calls may run again with another version of their handler than that of their time. */
     ALLOW_OTHER_CODE,
+    /** A time range may remove child requests whose senders are kept. */
+    ALLOW_MARKED_CHILDREN,
     /** Releases all effects and child requests that the repair holds. */
     RELEASE_HELD
 }

@@ -401,6 +401,13 @@ final class EngineState {
                 .toList();
     }
 
+    private List<Finding> listMarkedChildren() {
+        return Finding.sumCounts(Stream.concat(
+                        Stream.of(loader.getMarkedChildren()),
+                        partitions.all.stream().map(partition -> partition.scope.markedChildren))
+                .flatMap(children -> children.listFindings(requests::isNewlySelectedAlone).stream()));
+    }
+
     /** Every engine knows all members, so only the first group's counts them in the sums. */
     private TraceCounts createCounts(boolean isIdle) {
         int weight = context.job.group() == 0 ? 1 : 0;
@@ -417,6 +424,7 @@ final class EngineState {
                                 weight * members.getUnsentCount(),
                                 partitions.sum(partition -> partition.queue.newChildCount)))
                 .plusFindings(isIdle ? listFindings() : List.of())
+                .plusFindings(isIdle ? listMarkedChildren() : List.of())
                 .plusFindings(Finding.Kind.HISTORY_GAPS, mayRepeatBooking ? 1 : 0)
                 .plusFindings(
                         Finding.Kind.MARKED_PINNED_WRITES,

@@ -273,6 +273,7 @@ final class Partition {
                 + inputBytes
                 + outputBytes
                 + queue.getQueuedBytes()
+                + scope.markedChildren.getAllocatedBytes()
                 + fields.records.getCachedBytes();
     }
 }

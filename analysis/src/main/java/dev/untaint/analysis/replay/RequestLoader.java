@@ -11,6 +11,7 @@ import dev.untaint.analysis.replay.read.RequestIndex;
 import dev.untaint.analysis.replay.request.RequestTable;
 import dev.untaint.analysis.replay.state.KeyState;
 import dev.untaint.analysis.trace.closure.Candidates;
+import dev.untaint.analysis.trace.closure.MarkedChildren;
 import dev.untaint.analysis.trace.closure.RetentionCheck;
 import dev.untaint.analysis.trace.closure.TraceContext;
 import dev.untaint.analysis.trace.closure.TraceJob;
@@ -72,6 +73,11 @@ final class RequestLoader {
         markedSearch = new MarkedSearch(markedContext, retention, job.earlierClosures());
         records = new RecordReader(context);
         consequences = new ConsequenceLoader(context);
+    }
+
+    /** Returns the children that the selector has marked through a recorded send. */
+    MarkedChildren getMarkedChildren() {
+        return markedSearch.markedChildren;
     }
 
     void addChangedRequest(long requestId) {

@@ -15,6 +15,7 @@ import dev.untaint.analysis.report.honest.HonestScan;
 import dev.untaint.analysis.report.lost.LostReplyScan;
 import dev.untaint.analysis.report.lost.OrphanList;
 import dev.untaint.analysis.report.member.ExternalCallScan;
+import dev.untaint.analysis.report.member.MarkedChildList;
 import dev.untaint.analysis.report.member.MemberScan;
 import dev.untaint.analysis.report.revision.RemovalFilter;
 import dev.untaint.analysis.report.scan.ClosureScan;
@@ -58,11 +59,17 @@ public enum ReportPart {
     ORPHANS,
     EXTERNAL_CALLS,
     /** What says whether {@link #VIOLATIONS} can have all keys. */
-    RECONCILER_CHILDREN;
+    RECONCILER_CHILDREN,
+    MARKED_CHILDREN;
 
     /** Returns whether the part reads much of the log, which may take far longer than the trace. */
     public boolean readsLog() {
-        return this == UNDONE || this == EXPOSED || this == EXPOSED_COUNT || this == ORPHANS || this == EXTERNAL_CALLS;
+        return this == UNDONE
+                || this == EXPOSED
+                || this == EXPOSED_COUNT
+                || this == ORPHANS
+                || this == MARKED_CHILDREN
+                || this == EXTERNAL_CALLS;
     }
 
     /** Returns whether the part takes enough work to need threads of its own. */
@@ -89,6 +96,8 @@ public enum ReportPart {
                 LostReplyScan.listReplies(source, output);
             } else if (this == ORPHANS) {
                 OrphanList.writePart(source, output);
+            } else if (this == MARKED_CHILDREN) {
+                MarkedChildList.writePart(source, output);
             }
             runScan(removed, removed.createScan(scan.tasks(), scan.memory()), shards, output);
             if (this != MEMBER_IDS && source.mayHaveLostMemberSteps()) {
@@ -110,7 +119,7 @@ public enum ReportPart {
                 new MemberScan(source.group(), scan, this == UNDONE, output).run();
                 reportExpiredSteps(source, output);
             }
-            case LOST_REPLIES, ORPHANS -> {} // They also need the requests that the repair restores.
+            case LOST_REPLIES, ORPHANS, MARKED_CHILDREN -> {} // They need the whole closure.
             case RECONCILER_CHILDREN -> {} // It needs no members.
             case CORRUPTED_KEYS -> LostReplyScan.listCorruptedKeys(scan, output);
             case EXTERNAL_CALLS -> {

@@ -172,6 +172,7 @@ public final class Tracer {
         return context.members.getAllocatedBytes()
                 + context.earlierClosures.getAllocatedBytes()
                 + retention.getAllocatedBytes()
+                + markedSearch.markedChildren.getAllocatedBytes()
                 + chains.getAllocatedBytes()
                 + partitions.getAllocatedBytes()
                 + feeds.getAllocatedBytes();
@@ -340,6 +341,11 @@ public final class Tracer {
                 idle ? partitions.listBases() : null,
                 new TraceCounts(members.getMarkedCount(), members.getCount(), dirtyCount, feeds.getEffectCount())
                         .plusFindings(Finding.Kind.MARKED_PINNED_WRITES, markedSearch.getPinnedWriteCount())
+                        .plusFindings(
+                                idle
+                                        ? markedSearch.markedChildren.listFindings(
+                                                (_, senderId) -> !members.contains(senderId))
+                                        : List.of())
                         .plusFindings(LegacyOperationFields.listFindings(
                                 partitions.getAll().stream().map(partition -> partition.legacyOperationFields))),
                 refusal,

@@ -57,6 +57,9 @@ final class ApplyOptions {
     @Option(names = "--allow-other-code", description = "Confirms rerunning calls with other code than at their time.")
     boolean allowOtherCode;
 
+    @Option(names = "--allow-marked-children", description = "Confirms removing child requests whose senders are kept.")
+    boolean allowMarkedChildren;
+
     @Option(names = "--release-held", description = "Releases all effects and child requests that the repair holds.")
     boolean releaseHeld;
 
@@ -70,6 +73,7 @@ final class ApplyOptions {
         return switch (option) {
             case KEEP_PINNED_WRITES -> keepPinnedWrites;
             case ALLOW_COMPENSATIONS -> allowCompensations;
+            case ALLOW_MARKED_CHILDREN -> allowMarkedChildren;
             case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
             case ALLOW_HISTORY_GAPS -> allowHistoryGaps;
             case ALLOW_LEGACY_OPERATIONS -> allowLegacyOperations;

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 final class ExportCommand implements Callable<Integer> {
     private static final String LIST_NAMES = "requests, undone, replayed, responses, stopped, moved, "
             + "new-children, pinned-writes, changes, effects, violations, exposed, lost-replies, orphans, "
-            + "external-calls, worklist, timed-out";
+            + "marked-children, external-calls, worklist, timed-out";
 
     @Mixin
     ConnectionOptions options;

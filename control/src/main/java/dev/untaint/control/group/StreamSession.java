@@ -338,8 +338,8 @@ final class StreamSession {
     }
 
     /**
-     * The newest of {@code closures}, which are in epoch order, that has or matches the request decides. So the selectors
-     * before a restoration do not count.
+     * The newest of {@code closures}, which are in epoch order, that has or matches the request decides. So the
+     * selectors before a restoration do not count.
      *
      * <p>The tracer cannot find the pending work of an expired request. If a child matches by its earliest start, it is
      * either a member or has no step, so dropping it never leaves a part of it.

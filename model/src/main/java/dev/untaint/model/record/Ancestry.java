@@ -78,6 +78,11 @@ public record Ancestry(List<Entry> entries) {
                         .toList());
     }
 
+    /** Returns the client's request from which this one descends, or {@link Ids#NONE} if that is not recorded. */
+    public long findRootId() {
+        return !entries.isEmpty() && entries.getFirst().isKnown() ? entries.getFirst().requestId : Ids.NONE;
+    }
+
     public boolean isKnown() {
         return !entries.isEmpty() && !hasHash(0);
     }

@@ -57,7 +57,10 @@ public record RequestInfo(
 
     /** Returns false for a derived id without {@link #withSendMillis}, and for a release before schema version 12. */
     public boolean hasTime() {
-        return rerun != null && rerun.isRedelivery() ? rerun.originalMillis() != 0 : !Ids.isDerived(id);
+        if (rerun != null && rerun.isRedelivery()) {
+            return rerun.originalMillis() != 0;
+        }
+        return !Ids.isDerived(id);
     }
 
     /** Returns this request with {@code sendMillis} as its time if its id is derived, and otherwise unchanged. */

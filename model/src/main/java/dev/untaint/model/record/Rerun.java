@@ -62,8 +62,8 @@ public record Rerun(
         @Since(7) long firstOriginalId) {
     /**
      * Creates the value for a child request that was held as {@code heldId}, and is released as {@code requestId}. Its
-     * sender knows it as {@code sentId}, which differs from {@code heldId} after an earlier release. {@code sendMillis} is
-     * the time of its send in the corrected history, and counts only if {@code sentId} has no time.
+     * sender knows it as {@code sentId}, which differs from {@code heldId} after an earlier release.
+     * {@code sendMillis} is the time of its send in the corrected history, for a derived {@code sentId}.
      */
     public static Rerun createRedelivery(int epoch, long sentId, long heldId, long requestId, long sendMillis) {
         long timeMillis = Ids.isDerived(sentId) ? sendMillis : Ids.getTimeMillis(sentId);

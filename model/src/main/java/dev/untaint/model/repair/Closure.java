@@ -170,6 +170,10 @@ public record Closure(
                 .orElse(Long.MAX_VALUE));
     }
 
+    public boolean hasDerivedId() {
+        return batches.stream().anyMatch(batch -> batch.size() > 0 && Ids.isDerived(batch.getId(batch.size() - 1)));
+    }
+
     /** Returns whether a loss accepted at {@code lossMillis}, or 0 for none, may include work of this repair. */
     public boolean mayPrecedeLoss(long lossMillis) {
         return findFirstMemberMillis() < lossMillis

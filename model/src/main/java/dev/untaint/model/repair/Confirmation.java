@@ -20,7 +20,10 @@ public enum Confirmation {
     ALLOW_LEGACY_OPERATIONS("%d fields would repeat operations on JSON that an earlier release has recorded. If their"
             + " types have changed since, the result can differ, and readers of equal values can be undone"),
     ALLOW_OTHER_CODE("%d calls would run with other code than that of their time, whose version is unknown, is not"
-            + " registered with earlierVersion, or does not reproduce them");
+            + " registered with earlierVersion, or does not reproduce them"),
+    ALLOW_MARKED_CHILDREN("%d child requests would be removed as forged, although their senders are kept. They may"
+            + " be the timers and jobs of honest requests from before the range. The list `marked-children` has"
+            + " them, with the roots that a new plan can exclude");
 
     private static final int MAX_DESCRIBED_SUBJECTS = 10;
 
@@ -51,6 +54,7 @@ public enum Confirmation {
         return switch (this) {
             case ALLOW_LEGACY_OPERATIONS -> description + describeSubjects(counts, Kind.LEGACY_OPERATIONS);
             case ALLOW_OTHER_CODE -> description + describeSubjects(counts, Kind.OTHER_CODE);
+            case ALLOW_MARKED_CHILDREN -> description + describeSubjects(counts, Kind.MARKED_CHILDREN);
             default -> description;
         };
     }
@@ -62,6 +66,7 @@ public enum Confirmation {
             case ALLOW_COMPENSATIONS -> countAmbiguousCompensations(counts);
             case ALLOW_LEGACY_OPERATIONS -> counts.countFindings(Kind.LEGACY_OPERATIONS);
             case ALLOW_OTHER_CODE -> counts.countFindings(Kind.OTHER_CODE);
+            case ALLOW_MARKED_CHILDREN -> counts.countFindings(Kind.MARKED_CHILDREN);
             case ALLOW_MOVED_REQUESTS -> counts.countFindings(Kind.MOVED_REQUESTS);
         };
     }

@@ -96,8 +96,8 @@ public record ContainmentScope(
 
     /**
      * A record names only the parent, so the later descendants of an excluded request cannot be recognized. Instead no
-     * child of a retained request is marked: it joins the closure if its sender does. A derived {@code senderId} does not
-     * show whether the containment covers the sender.
+     * child of a retained request is marked: it joins the closure if its sender does. A derived
+     * {@code senderId} does not show whether the containment covers the sender.
      */
     private boolean followsSender(Containment containment, long senderId) {
         return senderId != Ids.NONE

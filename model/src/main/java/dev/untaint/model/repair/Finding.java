@@ -45,7 +45,9 @@ public record Finding(Kind kind, String subject, long count) {
         /** By service and field: the moved requests that set the field, and now get another value of it. */
         PIN_CANDIDATES,
         /** Calls that have run again with other code than that of their time, by service, handler and that version. */
-        OTHER_CODE
+        OTHER_CODE,
+        /** By service and handler: child requests that a time range marks, and whose senders are kept. */
+        MARKED_CHILDREN
     }
 
     /** Returns {@code sums}, with the counts of all but the first subjects of {@code kind} under the empty one. */

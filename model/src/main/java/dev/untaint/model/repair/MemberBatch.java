@@ -147,6 +147,11 @@ public final class MemberBatch {
         return cause == RESTORED || cause == DROPPED;
     }
 
+    /** Returns whether a request with {@code cause} is removed because a selector matches it. */
+    public static boolean isSelected(long cause) {
+        return cause == MARKED || cause == RETAINED;
+    }
+
     /** Returns the change that takes {@code sortedIds} out of the members of a run. */
     public static MemberBatch createWithdrawal(long[] sortedIds) {
         return create(sortedIds, WITHDRAWN);

@@ -142,6 +142,20 @@ public record Selector(
                 : Match.of(Collections.binarySearch(sortedIds, origin.request().traceId()) >= 0);
     }
 
+    /**
+     * Returns whether {@code request} is a child that the terms mark from a start that the administrator gave. Its
+     * root may then be an honest request from before that start. A resolved selector has {@code excludedIds}, and
+     * any other with {@code requestIds} names each child.
+     */
+    public boolean marksChildByRange(RequestInfo request) {
+        return request.parentId() != Ids.NONE
+                && fromMillis > defaultFromMillis
+                && (requestIds == null || excludedIds != null)
+                && request.findResubmission() == null
+                && matchesTerms(request)
+                && !includes(request);
+    }
+
     public boolean includes(RequestInfo request) {
         return include != null && include.matches(request, defaultFromMillis) && !request.isReconciler();
     }

@@ -1,6 +1,5 @@
 package dev.untaint.shard.repair;
 
-import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamMessage.RecentMembers;
@@ -76,7 +75,7 @@ public final class Lookups {
         int shardEpoch = repair.getEpoch();
         if (recent.epoch() == shardEpoch
                 && item.epoch() == shardEpoch - 1
-                && Ids.getTimeMillis(item.request().id()) >= recent.fromMillis()) {
+                && item.request().getTimeMillis() >= recent.fromMillis()) {
             boolean undone =
                     Arrays.binarySearch(recent.memberIds(), item.request().id()) >= 0;
             session.execute(() -> listener.onResult(undone ? Verdict.UNDONE : Verdict.SURVIVING, shardEpoch));

@@ -16,6 +16,8 @@ import dev.untaint.analysis.report.lost.LostReplyList;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.replay.KeyRevision;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.invariant.SimulatedReports;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -123,6 +125,27 @@ class LostReplyTest {
         scenario.runRepair(RepairKind.RESUBMIT, removalId);
 
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+        assertThat(listLostReplies(2)).containsExactly(new Row(USER, B, true));
+    }
+
+    @Test
+    void listsTheCallerIfOnlyANewChildIsRemoved() throws Exception {
+        scenario.runCommand(FORGER, A, set(-1));
+        scenario.runCommand(
+                "sender",
+                A,
+                new Instruction.AtLeast(FIELD, 0, true),
+                new Instruction.Send(Program.createCommand(B, set(13)), 0));
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        crashInCall(USER, Program.createQuery(B, GET));
+        long[] childIds = scenario.listDurableRecords(B, StreamRecord.Revised.class).stream()
+                .flatMap(revised -> KeyRevision.decode(revised.revision()).calls().stream())
+                .mapToLong(call -> call.request().id())
+                .distinct()
+                .toArray();
+
+        scenario.runRepair(RepairKind.REMOVE, nowMillis -> new Selector(null, 0, nowMillis, childIds, null), 0);
+
         assertThat(listLostReplies(2)).containsExactly(new Row(USER, B, true));
     }
 

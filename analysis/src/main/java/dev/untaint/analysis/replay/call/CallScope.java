@@ -6,6 +6,7 @@ import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.request.RequestTable;
 import dev.untaint.analysis.replay.state.CallState;
 import dev.untaint.analysis.replay.state.CallStore;
+import dev.untaint.analysis.trace.closure.MarkedChildren;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
@@ -58,6 +59,7 @@ public final class CallScope {
     public final RequestTable requests;
     public final FieldScope fields;
     public final CallStore store;
+    public final MarkedChildren markedChildren = new MarkedChildren();
     public final List<EngineMessage> outbox = new ArrayList<>();
     public final List<PendingItem> items = new ArrayList<>();
     public final Map<CallState, Stop> stops = new LinkedHashMap<>();

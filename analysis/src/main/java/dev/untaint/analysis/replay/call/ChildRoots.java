@@ -27,6 +27,7 @@ final class ChildRoots {
 
     /** Announces the status of the child request whose root is {@code data}, and tells its sender if it is held. */
     void updateRoot(CallData data) {
+        addIfMarkedByRange(data);
         long id = data.call.requestId;
         SendBinding received = data.links.sendBinding;
         EngineMessage.Sent announced = data.links.announced;
@@ -66,6 +67,21 @@ final class ChildRoots {
         if (received != null) {
             markHeldChild(data);
             reportToSender(data, received, status == ChildStatus.HELD && !scope.requests.isExcluded(id));
+        }
+    }
+
+    /** A selector compares the time of the send in this pass, and also that before this repair. */
+    private void addIfMarkedByRange(CallData data) {
+        RequestInfo request = data.origin.request();
+        if (request.hasTime()
+                && request.rerun() == null
+                && scope.context.job.trace().selector().marksChildByRange(request)) {
+            return; // The search counts it at its recorded send, also if it has not started.
+        }
+        ChildBinding binding = data.findChildBinding();
+        if (data.isSelectedBy(scope.context::marksChildByRange)
+                || (binding != null && scope.context.marksChildByRange(binding.toSelectable(request)))) {
+            scope.markedChildren.addChild(request, data.fields.name.service(), data.origin.handler());
         }
     }
 

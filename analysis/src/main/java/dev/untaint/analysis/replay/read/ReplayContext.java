@@ -100,6 +100,13 @@ public final class ReplayContext {
         return false;
     }
 
+    /** Returns whether the time range of this repair or of an unreverted one marks the child {@code request}. */
+    public boolean marksChildByRange(RequestInfo request) {
+        return job.trace().scope() == null
+                && (job.trace().selector().marksChildByRange(request)
+                        || standingSelectors.stream().anyMatch(selector -> selector.marksChildByRange(request)));
+    }
+
     /** Like {@link #isRetained(RequestInfo)}, for a child request whose sender may be past the retention. */
     public boolean isRetained(RequestOrigin origin) {
         return standingSelectors.stream().anyMatch(selector -> selector.matches(origin) == Match.YES);

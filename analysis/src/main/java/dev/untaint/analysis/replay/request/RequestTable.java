@@ -146,6 +146,15 @@ public final class RequestTable {
         return new Removal(context.replays ? MemberBatch.UNSENT : status.sent.senderId(), null, 0);
     }
 
+    /** Returns whether a selector removes the child although its sender is kept, unless that was so before. */
+    public boolean isNewlySelectedAlone(long childId, long senderId) {
+        Removal removal = findRemoval(childId);
+        return removal != null
+                && MemberBatch.isSelected(removal.cause())
+                && !isRemoved(senderId)
+                && (!MemberBatch.isSelected(context.earlier.findCause(childId)) || context.earlier.isRemoved(senderId));
+    }
+
     /** Returns the removal as it was decided, or null. */
     public @Nullable Removal findJoin(long requestId) {
         Status status = statuses.get(requestId);

@@ -200,7 +200,7 @@ public final class CallData {
         return isSelectedBy(context::isRetained) || (child != null && context.isRetained(child));
     }
 
-    /** Returns null unless this is the root of a child request that has the record of its first step, or that a replay has run. */
+    /** Returns null unless this is the root of a child request whose first step has a record or a revision. */
     private @Nullable RequestOrigin findChildOrigin() {
         ChildBinding sent = revision != null && revision.isNewChildRoot() ? revision.binding() : null;
         if (sent != null
@@ -216,7 +216,7 @@ public final class CallData {
     /**
      * Returns whether {@code selector} matches the request, by its id or by the time of its send before this repair.
      */
-    private boolean isSelectedBy(Predicate<RequestInfo> selector) {
+    public boolean isSelectedBy(Predicate<RequestInfo> selector) {
         ChildBinding base = revision == null || !call.path.isEmpty() ? null : revision.binding();
         return selector.test(base == null ? origin.request() : base.toSelectable(origin.request()));
     }

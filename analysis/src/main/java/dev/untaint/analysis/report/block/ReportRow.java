@@ -103,6 +103,9 @@ public sealed interface ReportRow {
 
     record LostReply(StreamRecord.ReplyLost lost) implements ReportRow {}
 
+    /** A child request that a selector matches, and whose sender is kept. */
+    record MarkedChild(FoundRequest request) implements ReportRow {}
+
     /** A child request whose send may be lost. */
     record Orphan(FoundRequest request, boolean parentUndone) implements ReportRow {}
 

@@ -107,7 +107,7 @@ public final class ExposedQueries {
     /** Visits the attempts before the closure's epoch that reached no client, and whose root call was in this group. */
     public static void findDiscarded(ClosureScan scan, AttemptVisitor visitor) {
         History history = scan.history();
-        long fromOffset = history.findFirstOffset(getFirstCorruptionMillis(scan.closure()));
+        long fromOffset = history.findFirstOffset(getFirstCorruptionMillis(scan.closure(), scan.earlierClosures()));
         for (int epoch = 1; epoch <= scan.closure().epoch(); epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, history.getEndOffset(), stored -> {
                 if (stored.record() instanceof StreamRecord.QueryDiscarded(int nextEpoch, long requestId)) {
@@ -118,9 +118,16 @@ public final class ExposedQueries {
         }
     }
 
-    /** Returns a time, on any shard's clock, before which {@code closure} has corrupted no value. */
-    public static long getFirstCorruptionMillis(Closure closure) {
-        return closure.findFirstMemberMillis() - CLOCK_MARGIN_MILLIS;
+    /**
+     * Returns a time, on any shard's clock, before which {@code closure} has corrupted no value. A derived id has no
+     * time, but the writes of such a member appeared only with the cutover of an earlier replay.
+     */
+    public static long getFirstCorruptionMillis(Closure closure, List<Closure> earlierClosures) {
+        long firstMillis = closure.findFirstMemberMillis();
+        for (Closure earlier : closure.hasDerivedId() ? earlierClosures : List.<Closure>of()) {
+            firstMillis = earlier.isReplay() ? Math.min(firstMillis, earlier.cutoverMillis()) : firstMillis;
+        }
+        return firstMillis - CLOCK_MARGIN_MILLIS;
     }
 
     private boolean scanBatches(Consumer<Set<Integer>> flushShards, Consumer<RangeScan> runner) {

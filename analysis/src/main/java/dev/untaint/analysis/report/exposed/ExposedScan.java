@@ -50,7 +50,7 @@ public final class ExposedScan {
         for (int shardId : shards.flushQueryReads(shardIds)) {
             output.addBlock(new ReportBlock.Gap(scan.topology().getShard(shardId)));
         }
-        long firstCorruptionMillis = ExposedQueries.getFirstCorruptionMillis(scan.closure());
+        long firstCorruptionMillis = ExposedQueries.getFirstCorruptionMillis(scan.closure(), scan.earlierClosures());
         for (StreamState stream : shards.listStreams()) {
             if (shardIds.contains(stream.shardId()) && stream.lastCrashMillis() >= firstCorruptionMillis) {
                 String name = scan.topology().getShard(stream.shardId()).getName();
@@ -61,7 +61,7 @@ public final class ExposedScan {
 
     /** The root call of a query can be on any shard, and a crash of that one discards no attempt. */
     private void reportCrashes() {
-        long firstCorruptionMillis = ExposedQueries.getFirstCorruptionMillis(scan.closure());
+        long firstCorruptionMillis = ExposedQueries.getFirstCorruptionMillis(scan.closure(), scan.earlierClosures());
         for (StreamState stream : shards.listStreams()) {
             if (stream.lastCrashMillis() >= firstCorruptionMillis) {
                 String name = scan.topology().getShard(stream.shardId()).getName();

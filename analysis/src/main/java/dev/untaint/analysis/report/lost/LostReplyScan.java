@@ -26,7 +26,8 @@ public final class LostReplyScan {
     /** Lists the replies that surviving requests have lost since the repair's first request. */
     public static void listReplies(GroupClosure source, PartOutput output) {
         History history = source.history();
-        long fromOffset = history.findFirstOffset(ExposedQueries.getFirstCorruptionMillis(source.closure()));
+        long fromOffset = history.findFirstOffset(
+                ExposedQueries.getFirstCorruptionMillis(source.closure(), source.earlierClosures()));
         RowBlockWriter writer = output.createWriter();
         for (int epoch = 1; epoch <= source.closure().epoch(); epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, history.getEndOffset(), stored -> {

@@ -67,8 +67,8 @@ public final class OrphanList {
         EngineRun run = source.closure().engineRun();
         return source.earlierClosures().stream()
                 .filter(closure -> run != null && run.recomputedEpochs().contains(closure.epoch()))
-                .mapToLong(ExposedQueries::getFirstCorruptionMillis)
-                .reduce(ExposedQueries.getFirstCorruptionMillis(source.closure()), Math::min);
+                .mapToLong(closure -> ExposedQueries.getFirstCorruptionMillis(closure, source.earlierClosures()))
+                .reduce(ExposedQueries.getFirstCorruptionMillis(source.closure(), source.earlierClosures()), Math::min);
     }
 
     /** Passes the line of each row to {@code sink}. It reads {@code blocks}, the parts of all groups, twice. */

@@ -55,9 +55,7 @@ public final class MemberScan {
     }
 
     public void run() {
-        if (undoneOnly
-                || scan.closure().batches().stream()
-                        .anyMatch(batch -> batch.size() > 0 && Ids.isDerived(batch.getId(batch.size() - 1)))) {
+        if (undoneOnly || scan.closure().hasDerivedId()) {
             RevisionScan.visitKeys(scan, keys -> {
                 RowBlockWriter writer = output.createWriter();
                 keys.forEach(key -> listRevisedMembers(key, writer));

@@ -4,10 +4,12 @@ import dev.untaint.analysis.fold.FoldState;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.trace.closure.Candidates;
+import dev.untaint.analysis.trace.closure.MarkedChildren;
 import dev.untaint.analysis.trace.closure.RetentionCheck;
 import dev.untaint.analysis.trace.closure.TraceContext;
 import dev.untaint.analysis.trace.closure.Workers;
 import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RequestInfo;
@@ -40,6 +42,8 @@ public final class MarkedSearch {
     private static final int MAX_PAGE_RECORDS = 4_096;
 
     private record Lookup(Index index, long fromMillis) {}
+
+    public final MarkedChildren markedChildren = new MarkedChildren();
 
     private final TraceContext context;
     private final RetentionCheck retention;
@@ -186,6 +190,9 @@ public final class MarkedSearch {
         for (OpCursor op = step.rewindOps(); op.next(); ) {
             if (op.getKind() == OpCursor.Kind.SEND && context.matchesChild(request, op.getCreatedId())) {
                 mark(op.getCreatedId(), request.principal(), offset);
+                if (!isMarked) {
+                    addMarkedChild(request, op, offset);
+                }
             }
         }
         return isMarked;
@@ -195,6 +202,16 @@ public final class MarkedSearch {
     public void addMembers() {
         context.members.addFound(marked);
         retention.addFound(startTimes);
+    }
+
+    private void addMarkedChild(RequestInfo sender, OpCursor op, long offset) {
+        RequestInfo child = sender.createChild(op.getCreatedId());
+        if (context.job.scope() == null
+                && context.job.selector().marksChildByRange(child)
+                && context.earlierClosures.findRemovalEpoch(child.id(), offset) == FoldState.SURVIVES
+                && op.decode() instanceof Op.Send send) {
+            markedChildren.addChild(child, send.service(), send.handler());
+        }
     }
 
     private boolean isDelayedChild(int shardId, RecordView record, RequestInfo request) {

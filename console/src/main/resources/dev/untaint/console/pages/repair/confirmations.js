@@ -5,6 +5,7 @@ const LABELS_BY_NAME = {
   keep_pinned_writes: "Keep the marked writes to pinned fields",
   allow_compensations: "Compensate these effects",
   allow_moved_requests: "Move requests to other keys",
+  allow_marked_children: "Remove the timers and jobs of requests that are kept",
   allow_history_gaps: "Repair despite the lost history",
   allow_legacy_operations: "Repeat the operations of an earlier release",
   allow_other_code: "Run calls with other code than at their time",

@@ -25,6 +25,7 @@ const REPORTS = [
   },
   { name: "moved", title: "Moved requests", content: "The requests whose calls and sends go to other keys." },
   { name: "new-children", title: "New children", content: "The child requests that only the replay sends." },
+  { name: "marked-children", title: "Marked children", content: "The marked child requests whose senders are kept." },
   { name: "pinned-writes", title: "Pinned writes", content: "The writes of removed requests that pins keep." },
   { name: "changes", title: "Changes", content: "Every changed field, before and after." },
   { name: "effects", title: "Effects", content: "Every effect, with its payload and status." },

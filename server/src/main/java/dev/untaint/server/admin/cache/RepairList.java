@@ -39,6 +39,10 @@ public enum RepairList {
             "orphans",
             String.join(" ", RequestRows.COLUMNS) + " parent_undone input",
             "service handler principal parent_undone"),
+    MARKED_CHILDREN(
+            "marked-children",
+            String.join(" ", RequestRows.COLUMNS) + " root_request_id input",
+            "service handler principal"),
     EXTERNAL_CALLS(
             "external-calls",
             "request_id principal time service key handler external_service request outcome response",

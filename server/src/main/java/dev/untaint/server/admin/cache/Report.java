@@ -126,7 +126,7 @@ public final class Report implements AutoCloseable {
             case PINNED_WRITES -> getHonestRows(Kind.PINNED_WRITE);
             case MOVED -> getHonestRows(Kind.MOVED);
             case NEW_CHILDREN -> getHonestRows(Kind.NEW_CHILD);
-            case UNDONE, TIMED_OUT, REPLAYED, ORPHANS, EXTERNAL_CALLS ->
+            case UNDONE, TIMED_OUT, REPLAYED, ORPHANS, MARKED_CHILDREN, EXTERNAL_CALLS ->
                 throw ApiException.createInvalid("the list " + list.getPath() + " has no pages; omit limit and cursor");
         };
     }

@@ -161,6 +161,11 @@ public final class RowJson {
                         .put("handler", lost.handler());
             case ReportRow.Orphan(FoundRequest request, boolean parentUndone) ->
                 RequestRows.createRow(request, true).put("parent_undone", parentUndone);
+            case ReportRow.MarkedChild(FoundRequest request) ->
+                RequestRows.createRow(request, true)
+                        .put(
+                                "root_request_id",
+                                Json.formatRequestId(request.ancestry().findRootId()));
             case ReportRow.ExternalCall call -> createExternalCallRow(call);
             case ReportRow.TimedOut(long requestId, String service) ->
                 createRequestRow(requestId).put("service", service);

@@ -28,6 +28,7 @@ record ApplyRequest(
         boolean allowHistoryGaps,
         boolean allowLegacyOperations,
         boolean allowOtherCode,
+        boolean allowMarkedChildren,
         boolean releaseHeld) {
     static final ApplyRequest EMPTY = Json.MAPPER.readValue("{}", ApplyRequest.class);
 
@@ -87,6 +88,7 @@ record ApplyRequest(
         return switch (confirmation) {
             case KEEP_PINNED_WRITES -> keepPinnedWrites;
             case ALLOW_COMPENSATIONS -> allowCompensations;
+            case ALLOW_MARKED_CHILDREN -> allowMarkedChildren;
             case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
             case ALLOW_HISTORY_GAPS -> allowHistoryGaps;
             case ALLOW_LEGACY_OPERATIONS -> allowLegacyOperations;

@@ -8,6 +8,7 @@ import dev.untaint.analysis.report.exposed.ExposedList;
 import dev.untaint.analysis.report.honest.StoppedList;
 import dev.untaint.analysis.report.lost.LostReplyList;
 import dev.untaint.analysis.report.lost.OrphanList;
+import dev.untaint.analysis.report.member.MarkedChildList;
 import dev.untaint.analysis.report.member.MemberList;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.model.record.EffectStatus;
@@ -167,6 +168,7 @@ public final class ReportEndpoints {
                 && list != RepairList.EXPOSED
                 && list != RepairList.LOST_REPLIES
                 && list != RepairList.ORPHANS
+                && list != RepairList.MARKED_CHILDREN
                 && list != RepairList.UNDONE;
         boolean hasMembers = list == RepairList.UNDONE || (list == RepairList.REQUESTS && !isGroupPart);
         ReportPart part = list == RepairList.REQUESTS && !hasMembers ? ReportPart.MEMBER_IDS : list.getPart();
@@ -196,6 +198,8 @@ public final class ReportEndpoints {
                     LostReplyList.forEachLine(blocks, memory, RowJson.completeLostReplies(sink));
                 } else if (list == RepairList.ORPHANS) {
                     OrphanList.forEachLine(blocks, memory, sink);
+                } else if (list == RepairList.MARKED_CHILDREN) {
+                    MarkedChildList.forEachLine(blocks, memory, sink);
                 } else if (hasMembers) {
                     boolean withInputs = list == RepairList.UNDONE;
                     new MemberList(

@@ -1,18 +1,27 @@
 package dev.untaint.simulator.invariant;
 
 import dev.untaint.control.coordinator.Repair;
+import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.Finding;
+import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.replay.ChildBinding;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.Risk;
 import dev.untaint.simulator.replay.CorrectedHistories;
+import dev.untaint.simulator.replay.ReportedRevisions;
+import dev.untaint.simulator.replay.SentChild;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,6 +47,11 @@ record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
             report.accept(prefix + " counts a shard as offline that was open, or has no work: " + counts);
         }
         List<Confirmation> required = Confirmation.listRequired(counts);
+        long childCount = counts.countFindings(Finding.Kind.MARKED_CHILDREN);
+        checkMarkedChildren(childCount, error -> report.accept(prefix + error));
+        if (childCount > 0) {
+            expected.add(Confirmation.ALLOW_MARKED_CHILDREN);
+        }
         if (offlineCount > 0 && mayHoldWork(repair) && required.contains(Confirmation.ALLOW_COMPENSATIONS)) {
             expected.add(Confirmation.ALLOW_COMPENSATIONS);
         }
@@ -54,6 +68,35 @@ record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
             case MOVES_REQUEST -> Confirmation.ALLOW_MOVED_REQUESTS;
             case RUNS_OTHER_CODE -> Confirmation.ALLOW_OTHER_CODE;
         };
+    }
+
+    /** The oracle has checked which requests are removed. An earlier selector's children may count, but need not. */
+    private void checkMarkedChildren(long count, Consumer<String> report) {
+        Closure closure = epoch.closure();
+        Map<Long, RequestInfo> children = new HashMap<>();
+        for (ReportedRevisions.Row row : epoch.reportedCalls()) {
+            ChildBinding send = row.call().path().isEmpty() ? row.call().findSend() : null;
+            if (send != null) {
+                children.put(
+                        row.call().request().id(), send.toSelectable(row.call().request()));
+            }
+        }
+        SentChild.listAll(run.getDurableState())
+                .forEach(child -> children.put(child.request().id(), child.request()));
+        List<RequestInfo> selected = children.values().stream()
+                .filter(child -> MemberBatch.isSelected(closure.findCause(child.id()))
+                        && !run.model().isRemoved(child.parentId(), closure.epoch()))
+                .toList();
+        Selector selector = closure.selector();
+        boolean hasRange = selector.fromMillis() > selector.defaultFromMillis() && selector.requestIds() == null;
+        long minCount = selected.stream()
+                .filter(child ->
+                        hasRange && closure.findCause(child.id()) == MemberBatch.MARKED && !selector.includes(child))
+                .count();
+        if (count < minCount || count > selected.size()) {
+            report.accept(
+                    " counts " + count + " marked children of kept senders, expected " + minCount + " of " + selected);
+        }
     }
 
     private void checkTypes(TraceCounts counts, Consumer<String> report) {
