@@ -284,7 +284,7 @@ final class CallRun {
     private void setNextLink(CallTrace.Link link, Order order, long timeMillis) {
         trace.setNextLink(link);
         if (link.newSleepMillis() != CallTrace.Link.NO_SLEEP) {
-            minTimeMillis = timeMillis + link.newSleepMillis();
+            minTimeMillis = link.newSleepMillis() == 0 ? minTimeMillis : timeMillis + link.newSleepMillis();
             wakeOrder = pass.computeWakeOrder(request, order, link.newSleepMillis());
         }
     }
