@@ -245,14 +245,16 @@ declare namespace Api {
   }
   interface Effect {
     effect_id: string;
-    request_id: string;
+    request_id: string | null;
     service: string;
+    key?: string | null;
     type: string;
     payload: unknown;
     status: string;
     new_payload?: unknown;
     outcome?: "unknown" | "executed" | "not_executed";
-    reconciliation?: { before: unknown; after: unknown; error: string | null };
+    reconciled?: boolean;
+    error?: string;
   }
   interface SignOff {
     actor: string;
@@ -267,6 +269,8 @@ declare namespace Api {
     undone_by_repair?: string | null;
     sign_off: SignOff | null;
     later_status?: string;
+    due?: string;
+    cause_effect_id?: string;
     later_sign_offs?: SignOff[];
   }
   interface WorklistSummary extends Partial<Gaps> {

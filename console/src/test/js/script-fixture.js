@@ -48,10 +48,22 @@ export function openFragment(fragment) {
   return tab.page.goto(`${cluster.adminUrls[0]}/#${fragment}`).then(() => tab.page.reload());
 }
 
-export async function startFixture() {
+export function startFixture() {
+  return startApplication("script");
+}
+
+/** @param {string} application */
+export async function startApplication(application) {
   await once(receiver.listen(0, "127.0.0.1"), "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (receiver.address());
-  cluster = await startCluster(["--app", "script", "--log-groups", "2", "--effect-url", `http://127.0.0.1:${port}/`]);
+  cluster = await startCluster([
+    "--app",
+    application,
+    "--log-groups",
+    "2",
+    "--effect-url",
+    `http://127.0.0.1:${port}/`,
+  ]);
   browser = await launchBrowser();
   tab = await ConsoleTab.open(browser, cluster.adminUrls[0]);
   await tab.signIn(cluster.rootToken);

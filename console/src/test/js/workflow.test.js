@@ -279,7 +279,7 @@ describe("the console", () => {
     await operator.page.keyboard.press("Enter");
     await operator.waitForText("59 of 60 effects open.");
     assert.match((await operator.readTable("Effects"))[0][4], /^e[0-9a-f]{16}$/);
-    assert.ok((await operator.readTable("Effects"))[0][6].startsWith(`${HOSTILE_TEXT}olga, `));
+    assert.ok((await operator.readTable("Effects"))[0][7].startsWith(`${HOSTILE_TEXT}olga, `));
     await operator.page.getByRole("button", { name: "Sign off all irreversible" }).click();
     await operator.fillField("What was done about it", "Sent a correction");
     await operator.page.keyboard.press("Enter");

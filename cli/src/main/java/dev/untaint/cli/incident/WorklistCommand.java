@@ -65,6 +65,7 @@ final class WorklistCommand implements Callable<Integer> {
                                 "payload",
                                 "new_payload",
                                 "outcome",
+                                "reconciled",
                                 "undone_by_repair",
                                 "sign_off/actor",
                                 "sign_off/note",

@@ -28,7 +28,17 @@ const STATUSES_BY_SEVERITY = [
   ],
   [
     "danger",
-    ["marked", "blocked", "irreversible", "compensation_failed", "reconciliation_failed", "failed", "effect", "down"],
+    [
+      "marked",
+      "blocked",
+      "irreversible",
+      "compensation_failed",
+      "reconciliation_failed",
+      "missing_consequence",
+      "failed",
+      "effect",
+      "down",
+    ],
   ],
   ["warning", ["failover", "not_ready", "draining", "stopping"]],
 ];

@@ -74,11 +74,12 @@ export const HANDLER_COLUMN = { title: "Handler", render: renderHandler };
 export const REQUEST_COLUMNS = [REQUEST_COLUMN, TIME_COLUMN, PRINCIPAL_COLUMN, HANDLER_COLUMN, KEY_COLUMN];
 
 /** @param {Api.Effect} effect */
-function renderPayloads({ payload, new_payload: newPayload, reconciliation }) {
+function renderPayloads({ payload, new_payload: newPayload, reconciled, error }) {
   return [
     renderValue(payload),
     newPayload !== undefined && createElement("div", {}, renderMuted("corrected: "), renderValue(newPayload)),
-    reconciliation && createElement("div", {}, renderMuted(renderText(reconciliation.error ?? "with a reconciler"))),
+    reconciled && createElement("div", {}, "Its reconciler books the difference: do not book it by hand."),
+    error !== undefined && createElement("div", {}, "Not booked: ", renderText(error)),
   ];
 }
 

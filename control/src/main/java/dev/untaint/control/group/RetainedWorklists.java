@@ -3,6 +3,7 @@ package dev.untaint.control.group;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.model.codec.Since;
+import dev.untaint.model.codec.Tag;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.record.WithheldKind;
@@ -91,7 +92,9 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
                     collector.add(new Entry(
                             stored.offset(),
                             record.epoch(),
-                            record instanceof StreamRecord.Withheld ? lastEpoch : record.epoch(),
+                            record instanceof StreamRecord.Withheld || record instanceof StreamRecord.ConsequenceRefused
+                                    ? lastEpoch
+                                    : record.epoch(),
                             stored.shardId(),
                             StreamRecord.CODEC.encode(record),
                             0,
@@ -149,11 +152,16 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
         return new RetainedWorklists(entries, Math.max(incompleteEpoch, epoch));
     }
 
-    /** Keeps the newest entries that fit. */
+    /** Keeps the newest entries that fit. Refusals are dropped first, since consumers can add any number of them. */
     private static final class Collector {
         private static final Comparator<Entry> ORDER = Comparator.comparingLong(Entry::offset);
 
-        private final PriorityQueue<Entry> entries = new PriorityQueue<>(ORDER);
+        private static final int REFUSAL_TAG =
+                StreamRecord.ConsequenceRefused.class.getAnnotation(Tag.class).value();
+
+        private final PriorityQueue<Entry> entries =
+                new PriorityQueue<>(Comparator.comparing((Entry entry) -> entry.record[0] != REFUSAL_TAG)
+                        .thenComparing(ORDER));
         private long byteCount;
         private int incompleteEpoch;
 

@@ -44,6 +44,19 @@ class RetainedWorklistsTest {
     }
 
     @Test
+    void dropsARefusalBeforeAnOlderEntry() {
+        byte[] content = new byte[(int) (RetainedWorklists.MAX_BYTES / 2)];
+        var refusal = new StreamRecord.ConsequenceRefused(2, 8, "k", "credit", content);
+
+        RetainedWorklists worklists =
+                createWorklists(1, content).addRecords(createWorklists(2, StreamRecord.CODEC.encode(refusal)));
+
+        assertThat(worklists.entries())
+                .extracting(RetainedWorklists.Entry::epoch)
+                .containsExactly(1);
+    }
+
+    @Test
     void keepsARepetition() {
         assertThat(collectRepetition(1).entries())
                 .extracting(RetainedWorklists.Entry::record)

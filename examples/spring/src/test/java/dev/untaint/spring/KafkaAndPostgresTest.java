@@ -10,8 +10,10 @@ import dev.untaint.client.Selector;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.Ports;
+import dev.untaint.runtime.EmbeddedShard;
 import dev.untaint.server.LogNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,11 +23,18 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.LongDeserializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,10 +137,38 @@ class KafkaAndPostgresTest {
                 AdminClient.getRepairPath(repairId) + "/worklist/releases",
                 Map.of("status", "changed", "note", "corrected"));
         withoutConsumer.destroyForcibly().waitFor();
+        sendInvalidMessages();
         startLedger("--kafka.servers=" + kafkaAddress);
         // The topic still has forged payouts, which the ledger must refuse.
         addSales();
         waitForValues(4 * HONEST_CENTS, 4 * HONEST_CENTS);
+        assertThat(readDeadLetters(2)).containsExactly(5L, 6L);
+    }
+
+    /** One has the token of another cluster, and one has no headers. */
+    private void sendInvalidMessages() {
+        try (Producer<String, Long> producer = PayoutsApplication.createProducer(kafkaAddress)) {
+            var message = new ProducerRecord<>(PayoutsApplication.TOPIC, "ada", 5L);
+            message.headers()
+                    .add(PayoutsApplication.EFFECT_ID_HEADER, "effect".getBytes(StandardCharsets.UTF_8))
+                    .add(EmbeddedShard.CAUSE_HEADER, "token".getBytes(StandardCharsets.UTF_8));
+            producer.send(message);
+            producer.send(new ProducerRecord<>(PayoutsApplication.TOPIC, "ada", 6L));
+        }
+    }
+
+    private List<Long> readDeadLetters(int minCount) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", kafkaAddress, "auto.offset.reset", "earliest");
+        List<Long> values = new ArrayList<>();
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new LongDeserializer())) {
+            consumer.assign(consumer.partitionsFor(PayoutConsumer.DEAD_LETTER_TOPIC).stream()
+                    .map(info -> new TopicPartition(info.topic(), info.partition()))
+                    .toList());
+            while (values.size() < minCount) {
+                consumer.poll(Duration.ofSeconds(1)).forEach(message -> values.add(message.value()));
+            }
+        }
+        return values;
     }
 
     private Process startLedger(String... arguments) throws IOException {

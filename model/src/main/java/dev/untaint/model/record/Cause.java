@@ -23,7 +23,7 @@ import java.util.List;
 public record Cause(long requestId, long effectId, long emitId, int epoch, long timestamp, Kind kind, long typeId) {
     public static final long NO_TYPE = 0;
 
-    /** Tokens and records have this encoding: the {@link Content}, a byte with the kind, and the type if that is flagged. */
+    /** That of tokens and records: the {@link Content}, a byte with the kind, and the type if that is flagged. */
     public static final Codec<Cause> CODEC = new Codec<>() {
         private static final int HAS_TYPE = 0x40;
         private final Codec<Content> contentCodec = Codecs.get(Content.class);
@@ -73,8 +73,8 @@ public record Cause(long requestId, long effectId, long emitId, int epoch, long 
     }
 
     /**
-     * Returns the kind in a repair whose code has {@code declaredTypes}. A reconciler or compensator counts if either that
-     * code or the attempt's has it, so that no effect is undone twice.
+     * Returns the kind in a repair whose code has {@code declaredTypes}. A reconciler or compensator counts if either
+     * that code or the attempt's has it, so that no effect is undone twice.
      */
     public Kind resolveKind(List<DeclaredType> declaredTypes) {
         Kind resolved = kind;

@@ -135,6 +135,35 @@ class CauseTest {
 
     @Test
     void replayKeepsAConsequenceWhoseEmitMovesToALaterStep() {
+        Cause cause = publishMovingEmit();
+        consume(cause);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(consume(cause)).isEqualTo(Outcome.OK);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void refusalOfAConsequenceWhoseEmitHasOnlyMovedIsDetected() {
+        Cause cause = publishMovingEmit();
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        long[] undoneIds = {StreamMessage.LookupItem.ofCause(cause).request().id()};
+        scenario.getCluster()
+                .getNetwork()
+                .addFilter(envelope -> envelope.message() instanceof StreamMessage.LookupResult result
+                        ? envelope.withMessage(new StreamMessage.LookupResult(result.lookupId(), undoneIds, 0))
+                        : envelope);
+
+        consume(cause);
+
+        assertThat(scenario.getSimulation().finish())
+                .anyMatch(violation -> violation.description().contains("no repair has revoked"));
+    }
+
+    /** The request emits before its sleep, and in a replay after it. */
+    private Cause publishMovingEmit() {
         var emit = new Instruction.Emit(EffectType.PAYOUT, 0, "fixed");
         scenario.runCommand(
                 USER,
@@ -142,13 +171,7 @@ class CauseTest {
                 GET,
                 chooseByRate(List.of(new Instruction.Sleep(1), emit), List.of(emit, new Instruction.Sleep(1))));
         scenario.runFor(EFFECT_MILLIS);
-        consume(causes.getLast());
-
-        scenario.runRepair(RepairKind.REPLAY, FORGER);
-
-        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
-        assertThat(consume(causes.getLast())).isEqualTo(Outcome.OK);
-        scenario.assertPromisesHold();
+        return causes.getLast();
     }
 
     @Test

@@ -166,7 +166,7 @@ public final class EmitTable {
         return ordersByDelay.values();
     }
 
-    /** Repeats the first round of the pairing, in which the oldest effects get the emits. See {@link #partnerOrders}. */
+    /** Repeats the pairing's first round, in which the oldest effects get the emits. See {@link #partnerOrders}. */
     private static Map<Long, StepOrder> findPartners(Collection<EmitOrders> merged) {
         Map<Long, StepOrder> partners = new HashMap<>();
         Set<Long> unpairedIds = new HashSet<>();

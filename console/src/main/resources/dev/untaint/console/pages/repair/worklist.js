@@ -13,7 +13,16 @@ import {
   SERVICE_COLUMN,
   STATUS_COLUMN,
 } from "../../ui/table.js";
-import { formatCount, formatQuantity, renderMuted, renderText, renderTime } from "../../ui/text.js";
+import {
+  formatCount,
+  formatQuantity,
+  renderId,
+  renderKeyLink,
+  renderMuted,
+  renderText,
+  renderTime,
+} from "../../ui/text.js";
+import { createReopenedView } from "./reopened.js";
 
 /** @typedef {Api.WorklistSummary["categories"][0]} Category */
 
@@ -25,7 +34,8 @@ const MEANINGS_BY_STATUS = new Map([
   ["changed", "Attempted. The repaired history has another payload, which is not executed."],
   ["held", "Not executed. Release it, or sign it off to discard it."],
   ["held_child", "A child request that has not run. Release it, or sign it off to discard it."],
-  ["reconciliation_failed", "Attempted, and its reconciler failed: book the difference."],
+  ["reconciliation_failed", "A reconciler, or a child request of one, has failed: book the difference."],
+  ["missing_consequence", "This command was undone or refused, although its cause is unchanged: send it again."],
   ["changed_effect", "Withheld, not executed: it differs from an effect that an earlier run may have executed."],
   ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
   ["new_effect", "Withheld, not executed: the original request did not emit it."],
@@ -54,6 +64,9 @@ const MEANINGS_BY_OUTCOME = {
 
 /** New runs add rows of the last status at any time, so those are released only singly. */
 const RELEASABLE_STATUSES = [...HELD_STATUSES, "changed_effect"];
+
+/** A sign-off of such a row discards its work. */
+const DISCARDED_STATUSES = ["held", "held_child", "changed_effect"];
 
 /** @type {Field[]} */
 const FILTERS = [
@@ -99,6 +112,20 @@ function describeOpenReason({ repeated, ambiguous, later_status: laterStatus }) 
   return laterStatus && `It is now ${laterStatus.replaceAll("_", " ")}. `;
 }
 
+/** @param {Api.WorklistItem} item */
+function isDiscarded({ status, sign_off: signOff, later_status: laterStatus }) {
+  return DISCARDED_STATUSES.includes(status) && signOff !== null && !laterStatus;
+}
+
+/** @param {Api.WorklistItem} item */
+function renderTarget(item) {
+  return [
+    renderKeyLink(item),
+    item.due && createElement("div", {}, renderMuted("due "), renderTime(item.due)),
+    item.cause_effect_id && createElement("div", {}, renderMuted("cause "), renderId(item.cause_effect_id)),
+  ];
+}
+
 /** @param {Api.SignOff} signOff */
 function renderSignOff({ actor, time, note }) {
   return [renderText(note), createElement("div", {}, renderMuted([renderText(actor), ", ", renderTime(time)]))];
@@ -113,10 +140,10 @@ export function renderWorklistTab(context) {
   const reloadItems = () => changes.dispatchEvent(new Event("change"));
 
   /** @param {object} scope @param {string} title @param {string} confirmLabel @param {string} status @returns {import("../../ui/dialog.js").Confirmation} */
-  function createConfirmation(scope, title, confirmLabel, status) {
+  function createConfirmation(scope, title, confirmLabel, status, warning = "") {
     return {
       title,
-      description: "Your name and note are stored with each effect and in the audit log.",
+      description: [warning, "Your name and note are stored with each effect and in the audit log."],
       fields: [
         { name: "note", label: "What was done about it", isRequired: true },
         ...(ATTEMPTED_STATUSES.includes(status) ? [OUTCOME_FIELD] : []),
@@ -132,18 +159,29 @@ export function renderWorklistTab(context) {
 
   /** @param {object} scope @param {string} subject @param {object} review what the signer has listed @param {string} status */
   function createSignOff(scope, subject, review, status) {
-    return createConfirmation({ ...scope, ...review }, `Sign off ${subject}?`, "Sign off", status);
+    const warning = DISCARDED_STATUSES.includes(status)
+      ? "This discards what is still held: it will not run, and can no longer be released. To run it, go back and release it. "
+      : "";
+    return createConfirmation({ ...scope, ...review }, `Sign off ${subject}?`, "Sign off", status, warning);
   }
 
-  /** @param {object} scope @param {string} subject @returns {import("../../ui/dialog.js").Confirmation} */
-  function createRelease(scope, subject) {
+  /** @param {{service?: string, type?: string, effect_ids?: string[]}} scope @param {string} subject @param {{reviewed_open?: number}} review @returns {import("../../ui/dialog.js").Confirmation} */
+  function createRelease(scope, subject, { reviewed_open: expectedCount = 1 } = {}) {
     return {
       title: `Release ${subject}?`,
-      description:
+      description: [
+        scope.service !== undefined && `Service ${scope.service}, type ${scope.type}. `,
         "What you release runs when it is due, or at once. That cannot be undone, and can repeat an action that was already attempted.",
+      ],
       fields: [{ name: "note", label: "Why it is released", isRequired: true }],
       confirmLabel: "Release",
-      onConfirm: ({ note }) => postJson(`${path}/releases`, { ...scope, note }).finally(reloadItems),
+      async onConfirm({ note }) {
+        const { released } = await postJson(`${path}/releases`, { ...scope, note }).finally(reloadItems);
+        if (released !== expectedCount)
+          throw new Error(
+            `Released ${formatCount(released)}, not ${formatCount(expectedCount)}. Go back, and check the rows.`,
+          );
+      },
     };
   }
 
@@ -197,25 +235,34 @@ export function renderWorklistTab(context) {
     const review = { reviewed_digest: digest };
     if (signOff !== null && !open) {
       const confirmNote = () =>
-        openConfirmation(createConfirmation({ ...scope, ...review }, `Add a note to ${subject}?`, "Add the note", item.status));
+        openConfirmation(
+          createConfirmation({ ...scope, ...review }, `Add a note to ${subject}?`, "Add the note", item.status),
+        );
       return createButton("Add note", confirmNote, { subject: `to ${subject}` });
     }
     return createToolbar(
-      (RELEASABLE_STATUSES.includes(item.status) || (item.outcome === "unknown" && item.later_status === "unchanged")) &&
+      (RELEASABLE_STATUSES.includes(item.status) ||
+        (item.outcome === "unknown" && item.later_status === "unchanged")) &&
         signOff === null &&
         createButton("Release", () => openConfirmation(createRelease(scope, subject)), { subject }),
-      createButton("Sign off", () => openConfirmation(createSignOff(scope, `1 ${getNoun(item)}`, review, item.status)), { subject }),
+      createButton(
+        "Sign off",
+        () => openConfirmation(createSignOff(scope, `1 ${getNoun(item)}`, review, item.status)),
+        { subject },
+      ),
     );
   }
 
   /** @type {Column<Api.WorklistItem>[]} */
   const columns = [
     ...EFFECT_COLUMNS,
+    { title: "Key", render: renderTarget },
     {
       title: "Sign-off",
       render: (item) => [
         item.sign_off && renderSignOff(item.sign_off),
         item.later_sign_offs?.map(renderSignOff),
+        isDiscarded(item) && renderMuted("Discarded: it has not run, and cannot be released. "),
         item.outcome && renderMuted(MEANINGS_BY_OUTCOME[item.outcome]),
         item.open && renderMuted(describeOpenReason(item)),
         createItemButton(item),
@@ -239,6 +286,7 @@ export function renderWorklistTab(context) {
   }
 
   return [
+    createReopenedView(context),
     createCard(
       "Worklist",
       "A person must follow up these effects. Some have left the system, and some are held: see their status.",

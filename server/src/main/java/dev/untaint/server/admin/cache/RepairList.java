@@ -10,7 +10,7 @@ public enum RepairList {
     CHANGES("changes", "service key field before after", "service key"),
     EFFECTS(
             "effects",
-            "effect_id request_id service type status payload key new_payload outcome",
+            "effect_id request_id service type status payload key new_payload outcome reconciled error",
             "service type status"),
     VIOLATIONS("violations", "service key rule", "service"),
     EXPOSED("exposed", "request_id principal time", "principal"),

@@ -120,9 +120,14 @@ public final class RepairEndpoints {
     }
 
     private static void requireSameRelease(Repair repair, ApplyRequest request) {
-        if (repair.state() instanceof Repair.Queued queued && queued.releasesHeld() != request.releaseHeld()) {
-            throw ApiException.createConflict(
-                    "repair " + repair.id() + " is already being applied, with release_held " + queued.releasesHeld());
+        Repair.Committed commit = repair.findCommit();
+        boolean releasesHeld = repair.state() instanceof Repair.Queued queued
+                ? queued.releasesHeld()
+                : commit == null ? request.releaseHeld() : commit.releasesHeld();
+        if (releasesHeld != request.releaseHeld()) {
+            throw ApiException.createConflict("repair " + repair.id()
+                    + (commit == null ? " is already being applied" : " has already committed")
+                    + ", with release_held " + releasesHeld);
         }
     }
 

@@ -48,7 +48,7 @@ public final class WorklistEndpoints {
     /** A new column goes at the end, since scripts may read them by index. */
     private static final List<String> COLUMNS = List.of(("effect_id request_id service type status payload"
                     + " sign_off/actor sign_off/time sign_off/note later_sign_offs undone_by_repair repeated open"
-                    + " later_status ambiguous digest key new_payload outcome")
+                    + " later_status ambiguous digest key new_payload outcome reconciled error due cause_effect_id")
             .split(" "));
 
     private static final int MAX_EFFECT_IDS = 10_000;

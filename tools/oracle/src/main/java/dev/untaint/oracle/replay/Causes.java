@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commands that name an effect as their cause. Such a <b>consequence</b> must stop unless the pass has made the
- * effect's emit before it. It may also stop if its request has had several such emits, or if it has a compensator and an
- * earlier corrected history has lacked it. It may precede an emit that an earlier repair has moved to a later step.
+ * effect's emit before it. It may also stop if its request has had several such emits, or if it has a compensator and
+ * an earlier corrected history has lacked it. It may precede an emit that an earlier repair has moved to a later step.
  */
 final class Causes {
     /** An effect, as the request that has emitted it knows it. */
