@@ -13,6 +13,8 @@ So a new or held child whose send has expired is now treated like a delayed orig
 
 **Limits.** An effect has its emit's time, which follows its child's send by the child's sleeps. For an effect that an earlier release has stored, the time of its repair stands in. A child that one has released matches only by its id.
 
+**What is left.** A released effect stores no handlers of its ancestors, so a selector with `service` or `handler` lists it as `undecided` once its request has expired, and keeps it. The fix needs the ancestry in every revision and pairing.
+
 **Cost.** No stored format changes. A check of held effects carries the times of derived ids.
 
 **Test.** `NewChildIdentityTest`.

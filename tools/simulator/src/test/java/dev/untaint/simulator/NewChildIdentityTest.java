@@ -10,6 +10,7 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -87,6 +88,17 @@ class NewChildIdentityTest extends ExpiredSenderTestBase {
         repairForger(true);
 
         assertThat(liftAndCountDeliveries()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "deliveries after a repair by service")
+    void repairByServiceCancelsTheEffectOfAnExpiredNewChild() {
+        addNewChild(0, DELAY_MILLIS);
+        scenario.releaseHeldWork();
+
+        assertThat(countDeliveriesAfterResolvedRepair())
+                .as("deliveries after a repair by service")
+                .isZero();
     }
 
     @Test
