@@ -6,7 +6,8 @@
 
 **Cause.** The shard asked its present code whether the difference had been booked.
 
-**Fix.** An effect's pairings carry whether any of them has had a reconciliation.
+**Fix.** An effect's pairings carry whether it was paired without a reconciler.
+The first fix stored the opposite, and a tester showed that it missed the bookings of `76ec455c`, whose pairings have no flag. For those, the present code still decides.
 
 **Cost.** One component of a pairing.
 

@@ -46,15 +46,19 @@ public record EffectPairing(
      * An attempted or pending effect.
      *
      * @param isAbandoned a repair has ended its attempts, and its outcome is not recorded
-     * @param wasReconciled an earlier pairing of it has had a reconciliation
+     * @param isUnbooked it was paired without a reconciler, and none has run since; false up to schema version 11
      */
-    public record Effect(long id, long requestId, byte[] payload, boolean isAbandoned, boolean wasReconciled) {
+    public record Effect(long id, long requestId, byte[] payload, boolean isAbandoned, boolean isUnbooked) {
         public Effect(long id, long requestId, byte[] payload, boolean isAbandoned) {
             this(id, requestId, payload, isAbandoned, false);
         }
 
         public Effect withAbandoned(boolean other) {
-            return new Effect(id, requestId, payload, other, wasReconciled);
+            return new Effect(id, requestId, payload, other, isUnbooked);
+        }
+
+        public Effect withUnbooked(boolean other) {
+            return new Effect(id, requestId, payload, isAbandoned, other);
         }
     }
 
@@ -151,12 +155,7 @@ public record EffectPairing(
         return status.isReversed() || isReplacedByRelease();
     }
 
-    /** Returns the effect as its next pairing has it. Only for a pairing with an effect. */
-    public Effect getEffectForNextPairing() {
-        Effect old = Objects.requireNonNull(effect);
-        return new Effect(
-                old.id, old.requestId, old.payload, old.isAbandoned, old.wasReconciled || reconciliation != null);
-    }
+    
 
     public boolean isReconciliationDue() {
         return reconciliation != null && !reconciliation.hasEnded;

@@ -194,7 +194,7 @@ final class KeyCandidates {
         if (effect != null && stored.source().epoch() != epoch && !stored.isReversed() && !isExpired(stored)) {
             EffectPairing.Emit emit = stored.emit();
             EffectCandidate candidate =
-                    createCandidate(stored.kind(), stored.getEffectForNextPairing(), stored.getEmitPayload());
+                    createCandidate(stored.kind(), effect, stored.getEmitPayload());
             candidate.previousEmitId = emit == null ? null : emit.getId();
             effects.add(candidate);
         }

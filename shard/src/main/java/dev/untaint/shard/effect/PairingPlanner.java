@@ -191,16 +191,13 @@ public record PairingPlanner(
                         && candidate.isAttempted
                         && !old.isAbandoned()
                         && !code.hasEffectType(candidate.kind.type()));
-        return new PairingDecision(
-                new EffectPairing(
-                        key,
-                        createSource(),
-                        candidate.kind,
-                        endsAttempts ? old.withAbandoned(true) : old,
+        EffectPairing.Reconciliation reconciliation = planReconciliation(candidate);
+        EffectPairing.Effect effect = old.withAbandoned(endsAttempts || old.isAbandoned())
+                .withUnbooked(reconciliation == null && (old.isUnbooked() || !code.hasReconciler(candidate.kind.type())));
+        return new PairingDecision(new EffectPairing(key, createSource(), candidate.kind, effect,
                         emit,
                         status,
-                        true,
-                        planReconciliation(candidate)),
+                        true, reconciliation),
                 isProvisional);
     }
 

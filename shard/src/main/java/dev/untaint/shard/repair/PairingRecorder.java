@@ -184,9 +184,11 @@ public final class PairingRecorder {
 
     private List<EffectPairing> planCancellation(EffectPairing stored) {
         EffectPairing.Source source = createLateSource();
-        EffectPairing.Effect effect = stored.getEffectForNextPairing().withAbandoned(false);
+        EffectPairing.Effect effect = Objects.requireNonNull(stored.effect()).withAbandoned(false);
         EffectPairing.Emit emit = stored.emit();
-        boolean isBooked = effect.wasReconciled() && stored.status() != EffectStatus.UNCHANGED;
+        // A pairing with an emit may have kept the payload that an earlier one had booked.
+        boolean isBooked = stored.status() != EffectStatus.UNCHANGED
+                && (stored.reconciliation() != null || (emit != null && !effect.isUnbooked() && context.code.hasReconciler(stored.type())));
         var reversal = isBooked ? new EffectPairing.Reconciliation(Ids.NONE, stored.getEmitPayload()) : null;
         var cancelled = new EffectPairing(
                 stored.key(), source, stored.kind(), effect, null, EffectStatus.CANCELLED, false, reversal);
