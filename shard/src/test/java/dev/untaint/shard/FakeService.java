@@ -38,6 +38,7 @@ public final class FakeService implements ServiceCode {
     final List<String> executedPayloads = new ArrayList<>();
     final List<Attempt> compensations = new ArrayList<>();
     boolean hasReconciler = true;
+    int outOfMemoryCount;
     final List<Invocation> invocations = new ArrayList<>();
     boolean hasMaxOperation = true;
     boolean hasEffectTypes = true;
@@ -178,6 +179,7 @@ public final class FakeService implements ServiceCode {
                 switch (before) {
                     case "fail" -> createAdd(1, new StepResult.Fail(Outcome.HANDLER_FAILED, "invalid payload"));
                     case "hang" -> _ -> null;
+                    case "memory" -> outOfMemoryCount-- > 0 ? _ -> StepResult.Defer.OUT_OF_MEMORY : createAdd(1, DONE);
                     default -> createAdd(Long.parseLong(decodeAmount(change.after())) - Long.parseLong(before), DONE);
                 });
         return createExecution(invocation);

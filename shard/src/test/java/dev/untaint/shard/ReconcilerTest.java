@@ -164,6 +164,17 @@ class ReconcilerTest extends PairingFixture {
         assertValue("k", -5);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 1", "6, 0"})
+    void reconcilerOutlastsAShortageOfMemory(int errorCount, int expectedStepCount) {
+        service.outOfMemoryCount = errorCount;
+        commitRepair(execute("k", "payout", "memory").createMember());
+        advance(15_000);
+
+        assertThat(finishRepair()).containsExactly("IRREVERSIBLE memory -");
+        assertThat(listReconcilerSteps()).hasSize(expectedStepCount);
+    }
+
     @Test
     void reconcilerThatNeverEndsFailsAndFreesItsKey() {
         submit("k", "increment");

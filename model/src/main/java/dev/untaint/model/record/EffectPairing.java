@@ -155,8 +155,6 @@ public record EffectPairing(
         return status.isReversed() || isReplacedByRelease();
     }
 
-    
-
     public boolean isReconciliationDue() {
         return reconciliation != null && !reconciliation.hasEnded;
     }

@@ -11,6 +11,7 @@ import dev.untaint.model.record.TraceId;
 import dev.untaint.model.step.CallOutput;
 import dev.untaint.model.step.Invocation;
 import dev.untaint.model.step.ServiceCode;
+import dev.untaint.model.step.StepResult;
 import dev.untaint.model.store.Table;
 import dev.untaint.shard.stream.Counter;
 import dev.untaint.shard.stream.SessionScope;
@@ -36,6 +37,9 @@ public final class Reconciliations {
     /** A reconciler has failed once this many of its steps were aborted, as by a timeout. */
     private static final int MAX_ABORTED_STEPS = 3;
 
+    /** Other code may have filled the heap, so such a step is repeated more often, and with backoff. */
+    private static final int MAX_OUT_OF_MEMORY_STEPS = 6;
+
     private static final int MAX_ERROR_LENGTH = 300;
 
     /** The due reconcilers of one key. The first has a call, or is about to get one. */
@@ -55,8 +59,12 @@ public final class Reconciliations {
                 return;
             }
             abortedStepCount += call.stepCount;
+            boolean isOutOfMemory = output.getMessage().equals(StepResult.Defer.OUT_OF_MEMORY.reason());
             session.schedule(
-                    RETRY_MILLIS, abortedStepCount < MAX_ABORTED_STEPS ? this::startCall : () -> recordEnd(output));
+                    isOutOfMemory ? RETRY_MILLIS << abortedStepCount : RETRY_MILLIS,
+                    abortedStepCount < (isOutOfMemory ? MAX_OUT_OF_MEMORY_STEPS : MAX_ABORTED_STEPS)
+                            ? this::startCall
+                            : () -> recordEnd(output));
         }
 
         @Override

@@ -193,8 +193,7 @@ final class KeyCandidates {
         seenEffectIds.add(Digest.ofId(stored.getEffectId()));
         if (effect != null && stored.source().epoch() != epoch && !stored.isReversed() && !isExpired(stored)) {
             EffectPairing.Emit emit = stored.emit();
-            EffectCandidate candidate =
-                    createCandidate(stored.kind(), effect, stored.getEmitPayload());
+            EffectCandidate candidate = createCandidate(stored.kind(), effect, stored.getEmitPayload());
             candidate.previousEmitId = emit == null ? null : emit.getId();
             effects.add(candidate);
         }

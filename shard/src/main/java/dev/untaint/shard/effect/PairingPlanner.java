@@ -193,11 +193,10 @@ public record PairingPlanner(
                         && !code.hasEffectType(candidate.kind.type()));
         EffectPairing.Reconciliation reconciliation = planReconciliation(candidate);
         EffectPairing.Effect effect = old.withAbandoned(endsAttempts || old.isAbandoned())
-                .withUnbooked(reconciliation == null && (old.isUnbooked() || !code.hasReconciler(candidate.kind.type())));
-        return new PairingDecision(new EffectPairing(key, createSource(), candidate.kind, effect,
-                        emit,
-                        status,
-                        true, reconciliation),
+                .withUnbooked(
+                        reconciliation == null && (old.isUnbooked() || !code.hasReconciler(candidate.kind.type())));
+        return new PairingDecision(
+                new EffectPairing(key, createSource(), candidate.kind, effect, emit, status, true, reconciliation),
                 isProvisional);
     }
 

@@ -188,7 +188,8 @@ public final class PairingRecorder {
         EffectPairing.Emit emit = stored.emit();
         // A pairing with an emit may have kept the payload that an earlier one had booked.
         boolean isBooked = stored.status() != EffectStatus.UNCHANGED
-                && (stored.reconciliation() != null || (emit != null && !effect.isUnbooked() && context.code.hasReconciler(stored.type())));
+                && (stored.reconciliation() != null
+                        || (emit != null && !effect.isUnbooked() && context.code.hasReconciler(stored.type())));
         var reversal = isBooked ? new EffectPairing.Reconciliation(Ids.NONE, stored.getEmitPayload()) : null;
         var cancelled = new EffectPairing(
                 stored.key(), source, stored.kind(), effect, null, EffectStatus.CANCELLED, false, reversal);
