@@ -10,6 +10,8 @@
 A failed descendant writes `ReconcilerChildFailed` with its last step, which is a `reconciliation_failed` row. A replay stops such a request instead of rerunning it, since a person may have booked its amount.
 The row has the child's id. The effect's would need a field in every descendant, and would not say which of several bookings has failed.
 
+**What remains.** A descendant that a later repair removes, or that fails only in a later replay, is in that repair's `undone` or `responses`, but has no row.
+
 **Cost.** A new record. The tracer reads one more record for each step that updates a field with a lost operation.
 
 **Tests.** `MissedBookingTest.removalOfAnOperationKeepsALaterReconciler` and `failedChildOfAReconcilerIsListed`.

@@ -16,6 +16,7 @@ import dev.untaint.api.ValueType;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -78,6 +79,23 @@ class MissedBookingTest {
 
             assertThat(listOpenRows(cluster, id))
                     .containsExactlyInAnyOrder("changed payout 99", "reconciliation_failed book -19");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the rows of the second replay")
+    void childOfAReconcilerThatFailsInALaterReplayIsListed() throws InterruptedException {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            cluster.call("accomplice", BOOK, "sending", 100L);
+            forgeRate(cluster, "sending", PAY);
+            runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
+            assertThat(cluster.call("ada", GET_BALANCE, "sending", null)).isEqualTo(81);
+
+            String id = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("accomplice")));
+
+            assertThat(listOpenRows(cluster, id))
+                    .as("the rows of the second replay")
+                    .containsExactly("reconciliation_failed book -19");
         }
     }
 
@@ -176,12 +194,13 @@ class MissedBookingTest {
                 .voidCommand(
                         BOOK,
                         (context, cents) -> {
-                            if (cents < 0) {
+                            if (cents < 0 && !context.atLeast(BALANCE, -cents)) {
                                 throw new HandlerFailedException("insufficient funds");
                             }
                             context.add(BALANCE, cents);
                         },
-                        PUBLIC)
+                        PUBLIC,
+                        RESUBMITTABLE)
                 .query(GET_BALANCE, context -> context.getOrDefault(BALANCE, 0L), PUBLIC)
                 .causalEffect(MESSAGE, (_, _, cause) -> tokens.add(cause))
                 .effect(PAYOUT, (_, _) -> {})

@@ -31,7 +31,8 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
      *
      * @param lastEpoch that of the last worklist that may list it
      * @param timeMillis unused, and 0 except in data of earlier releases
-     * @param undoingRepairId only in data of earlier releases: the last expired closure with the request of a withheld effect
+     * @param undoingRepairId only in data of earlier releases: the last expired closure with the request of a withheld
+     *     effect
      * @param verdicts those of the closures that have expired since, on that request
      */
     public record Entry(

@@ -4,7 +4,6 @@ import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.ByteSlice;
-import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.repair.Closure;
@@ -101,10 +100,10 @@ public final class MissingConsequences {
     private void forEachCommand(ObjIntConsumer<Message> action) {
         history.find(Index.REPAIR, Terms.ofAllConsequences(), 0, endOffset, stored -> {
             if (stored.record() instanceof StreamRecord.Step step
-                    && step.details().findConsequenceCause() instanceof Cause cause) {
+                    && step.details().findConsequenceCause() != null) {
                 action.accept(
                         new Message(
-                                cause.effectId(),
+                                Objects.requireNonNull(step.details().cause()).effectId(),
                                 step.request().id(),
                                 topology.getShard(stored.shardId()).service(),
                                 step.key(),

@@ -334,8 +334,8 @@ public final class WorklistEndpoints {
     }
 
     /**
-     * Has the shards record the outcomes of the rows that {@code signOff} covers. That precedes the sign-off, which would
-     * otherwise close a row whose emit is not held yet. Returns the text for the audit log.
+     * Has the shards record the outcomes of the rows that {@code signOff} covers. That precedes the sign-off, which
+     * would otherwise close a row whose emit is not held yet. Returns the text for the audit log.
      */
     private static String recordOutcomes(
             HeldReleases releases, List<SignOff> earlier, SignOff signOff, @Nullable Boolean executed) {
