@@ -6,6 +6,9 @@
 
 **Fix.** It inherits the lost repairs' start of retention, and no group expires history while the policy awaits it.
 
+The test first passed only because its other group had no record to expire. Once every shard recorded its version at its start, it failed.
+So expiry now also stands still while any group does not report to the coordinator.
+
 **Test.** `LostReplayTest.reapplicationReachesAnAttackThatHasPassedTheRetention`.
 
-**Cost.** Histories grow until the `reapply` or a release. It is still refused if another group has expired that range before the acceptance.
+**Cost.** Histories grow while a group is down, and until the `reapply` or a release. It is still refused if the attack had passed the retention before the loss.

@@ -4,9 +4,9 @@
 
 **Cause.** The engine has one execution per request, path and key. It took the second record for the call that it had loaded from the first.
 
-**Fix.** Partly. The replay is now refused, as it already was when the engine read both records at once. A removal by the tracer undoes both.
-Still open: the request should stop, or each execution have an address of its own. Until then no replay reaches such a call, nor a removal that needs the engine.
+**Fix.** The request [stops](callee-that-ran-twice-defeats-replay.md), and both runs are removed. If the second run is recorded only after the engine has loaded the first, the replay is refused, and can be planned again.
+The refusal came first and was unconditional, so it also hid the stop.
 
-**Test.** `LostReplayTest.replayNeverCorrectsOnlyOneCallOfAChildThatRanAgain`, and the expected failure `replayCorrectsBothCallsOfAChildThatRanAgain`.
+**Test.** `LostReplayTest.replayCorrectsBothCallsOfAChildThatRanAgain`.
 
 **Cost.** None.

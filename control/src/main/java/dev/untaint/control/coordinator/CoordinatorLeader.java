@@ -177,10 +177,12 @@ final class CoordinatorLeader {
         sentVersion = version;
         directiveMillis = now;
         long timeMillis = term.getClusterMillis();
+        // A silent group may have lost a replay, whose reapplication needs the other groups' history too.
+        long reportedMillis = timeMillis - groups.getMaxReportAgeMillis();
         long expireBeforeMillis = state.getRepairs().stream()
                 .filter(Repair::isOpen)
                 .mapToLong(repair -> repair.getRetainedFromMillis(node.retentionMillis()))
-                .reduce(policy.getRetainedFromMillis(timeMillis), Math::min);
+                .reduce(policy.getRetainedFromMillis(reportedMillis), Math::min);
         int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
         List<Long> tracedRepairIds = scheduler.listTracedIds();
         Stamp stamp = term.createStamp();

@@ -259,7 +259,6 @@ class LostReplayTest {
     }
 
     @Test
-    @ExpectedFailure(message = "has run twice")
     void replayCorrectsBothCallsOfAChildThatRanAgain() {
         Scenario scenario = repeatChildAfterLoss();
 
@@ -268,11 +267,11 @@ class LostReplayTest {
     }
 
     @Test
-    void replayNeverCorrectsOnlyOneCallOfAChildThatRanAgain() {
+    void removalUndoesBothCallsOfAChildThatRanAgain() {
         Scenario scenario = repeatChildAfterLoss();
 
-        assertThat(replayForgery(scenario)).isInstanceOf(Repair.Cancelled.class);
         scenario.runRepair(RepairKind.REMOVE, FORGER);
+
         assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
     }
 

@@ -145,7 +145,7 @@ public final class CallStore {
         return call;
     }
 
-    /** After an accepted loss of its caller's log, a call can run twice under one address, which holds only one. */
+    /** A call that has run twice stops its request, unless it was loaded before its second run was recorded. */
     private void requireSingleExecution(CallState call, LoadedRecord firstStep) {
         List<LoadedRecord> records = getData(call).original.records;
         if (!firstStep.isStandalone()
@@ -153,7 +153,7 @@ public final class CallStore {
                 && !records.isEmpty()
                 && !records.getFirst().isAbortedAttempt()
                 && Original.getStepIndex(records.getFirst()) == 0
-                && records.getFirst().offset != firstStep.offset) {
+                && records.stream().noneMatch(record -> record.offset == firstStep.offset)) {
             throw new ReplayRefusedException(
                     "call '" + call.path + "' of request " + Ids.formatRequestId(call.requestId)
                             + " has run twice, as after an accepted loss; use the mode `remove`");

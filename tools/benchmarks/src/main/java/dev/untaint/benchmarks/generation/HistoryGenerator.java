@@ -111,7 +111,7 @@ public final class HistoryGenerator {
         long timestamp = Timestamps.createFirst(schedule.getTimeMillis(0) - 1) + shardId;
         partitionsByShard
                 .get(shardId)
-                .addDraft(new Draft.Complete(shardId, new StreamRecord.CodeDeployed(timestamp, version)));
+                .addDraft(new Draft.Complete(shardId, new StreamRecord.CodeStarted(timestamp, version)));
     }
 
     private void runCommands(long firstSlot, long endSlot, Executor executor) {
