@@ -146,14 +146,15 @@ class KafkaAndPostgresTest {
     }
 
     /** One has the token of another cluster, and one has no headers. */
-    private void sendInvalidMessages() {
+    private void sendInvalidMessages() throws Exception {
         try (Producer<String, Long> producer = PayoutsApplication.createProducer(kafkaAddress)) {
             var message = new ProducerRecord<>(PayoutsApplication.TOPIC, "ada", 5L);
             message.headers()
                     .add(PayoutsApplication.EFFECT_ID_HEADER, "effect".getBytes(StandardCharsets.UTF_8))
                     .add(EmbeddedShard.CAUSE_HEADER, "token".getBytes(StandardCharsets.UTF_8));
-            producer.send(message);
-            producer.send(new ProducerRecord<>(PayoutsApplication.TOPIC, "ada", 6L));
+            producer.send(message).get();
+            producer.send(new ProducerRecord<>(PayoutsApplication.TOPIC, "ada", 6L))
+                    .get();
         }
     }
 
