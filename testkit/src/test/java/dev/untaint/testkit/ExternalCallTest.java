@@ -129,7 +129,7 @@ class ExternalCallTest {
     }
 
     @Test
-    void childOutlastsAnOutageAndARestartButIsNotReplayed() throws InterruptedException {
+    void childOutlastsAnOutageAndARestartAndIsReplayed() throws InterruptedException {
         faults.add(() -> {
             throw new ConnectException("refused");
         });
@@ -150,9 +150,8 @@ class ExternalCallTest {
         cluster.getAdminClient().cancelRepair(removal.getId());
         RepairStatus replay = cluster.repair(RepairRequest.replay(Selector.ofPrincipal("mallory")));
         assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(replay.getId()) + "/stopped"))
-                .map(row -> row.path("reason").asString())
-                .containsExactly("call_interrupted");
-        assertThat(getTax("key")).isZero();
+                .isEmpty();
+        assertThat(getTax("key")).isEqualTo(10);
         assertThat(requestCount).hasValue(3);
     }
 
