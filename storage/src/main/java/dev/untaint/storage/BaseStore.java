@@ -81,10 +81,11 @@ final class BaseStore implements AutoCloseable {
                 .array();
     }
 
-    synchronized void restore(Path checkpointDirectory, String storeName, List<Manifest.BaseFile> files)
+    /** Returns the version of {@link StoreLayout} with which the last record was folded. */
+    synchronized int restore(Path checkpointDirectory, String storeName, List<Manifest.BaseFile> files)
             throws IOException {
         if (files.isEmpty()) {
-            return;
+            return StoreLayout.FORMAT_VERSION;
         }
         BaseFiles.restore(checkpointDirectory, storeName, files, directory);
         Progress progress = PROGRESS_CODEC.decode(runRead(database -> database.get(PROGRESS_KEY)));
@@ -94,6 +95,18 @@ final class BaseStore implements AutoCloseable {
         }
         foldedOffset = progress.foldedOffset;
         updateDiskBytes();
+        return progress.layoutVersion;
+    }
+
+    /** Undoes {@link #restore}, before any other thread uses the store. */
+    synchronized void clear() throws IOException {
+        if (openDatabase != null) {
+            openDatabase.close();
+            openDatabase = null;
+        }
+        BaseFiles.deleteDirectory(directory);
+        foldedOffset = 0;
+        diskBytes = 0;
     }
 
     /** Throws unless all records before {@code firstOffset}, which have been deleted, are folded. */

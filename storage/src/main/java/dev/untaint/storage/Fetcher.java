@@ -30,15 +30,28 @@ final class Fetcher {
     }
 
     StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) throws IOException {
-        if (baseCursor == null && afterPosition >= base.getBasePosition(shardId)) {
-            StreamPage records = readRecords(shardId, afterPosition, maxBytes);
-            // Records are deleted only after they are folded, so the page is complete if the base is still behind it.
-            if (afterPosition >= base.getBasePosition(shardId)) {
-                return records;
-            }
+        StreamPage records = baseCursor == null
+                ? readUnfoldedRecords(shardId, afterPosition, maxBytes, expirer::postponeFolding)
+                : null;
+        if (records != null) {
+            return records;
         }
         expirer.postponeFolding();
         return base.readPage(shardId, baseCursor, maxBytes);
+    }
+
+    StreamPage.@Nullable Records fetchRecords(int shardId, long afterPosition, int maxBytes) throws IOException {
+        return readUnfoldedRecords(shardId, afterPosition, maxBytes, () -> {});
+    }
+
+    private StreamPage.@Nullable Records readUnfoldedRecords(
+            int shardId, long afterPosition, int maxBytes, Runnable onExpiredRead) throws IOException {
+        if (afterPosition < base.getBasePosition(shardId)) {
+            return null;
+        }
+        StreamPage.Records records = readRecords(shardId, afterPosition, maxBytes, onExpiredRead);
+        // Records are deleted only after they are folded, so the page is complete if the base is still behind it.
+        return afterPosition >= base.getBasePosition(shardId) ? records : null;
     }
 
     StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) throws IOException {
@@ -64,7 +77,7 @@ final class Fetcher {
                 && skippedPositions > snapshots.estimateStreamBytes(shardId) / SNAPSHOT_BYTES_PER_POSITION;
     }
 
-    private StreamPage readRecords(int shardId, long afterPosition, int maxBytes) {
+    private StreamPage.Records readRecords(int shardId, long afterPosition, int maxBytes, Runnable onExpiredRead) {
         long endPosition = catalog.getEndPosition(shardId);
         RecordPageBuilder page = new RecordPageBuilder(maxBytes);
         SegmentReader reader = new SegmentReader(catalog);
@@ -90,7 +103,7 @@ final class Fetcher {
             position = lastPosition;
         }
         if (fromOffset > 0 && fromOffset < catalog.getStartOffset()) {
-            expirer.postponeFolding();
+            onExpiredRead.run();
         }
         return page.build(Math.max(afterPosition, endPosition));
     }

@@ -306,6 +306,15 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
     }
 
     @Override
+    public StreamPage.@Nullable Records fetchRecords(int shardId, long afterPosition, int maxBytes) {
+        try {
+            return fetcher.fetchRecords(shardId, afterPosition, maxBytes);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    @Override
     public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
         try {
             return fetcher.fetchLatest(shardId, afterPosition, cursor, maxBytes);

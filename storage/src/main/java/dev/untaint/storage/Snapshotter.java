@@ -2,6 +2,7 @@ package dev.untaint.storage;
 
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.store.StoreLayout;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -42,7 +43,11 @@ final class Snapshotter {
             store.restore(checkpointDirectory, BaseStore.BASE_NAME, baseFiles);
             return;
         }
-        store.restore(checkpointDirectory, STORE_NAME, manifest.files);
+        if (store.restore(checkpointDirectory, STORE_NAME, manifest.files) == StoreLayout.UNPAIRED_FORMAT_VERSION) {
+            // These snapshots lack the effect statuses of retained repairs. The base states lack only expired ones.
+            store.clear();
+            store.restore(checkpointDirectory, BaseStore.BASE_NAME, baseFiles);
+        }
     }
 
     BaseStore getStore() {

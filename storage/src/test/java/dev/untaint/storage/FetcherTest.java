@@ -1,15 +1,20 @@
 package dev.untaint.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.management.ThreadMXBean;
+import dev.untaint.analysis.history.ChangeCursor;
+import dev.untaint.analysis.history.ChangeSource;
 import dev.untaint.model.record.StreamPage;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +47,22 @@ class FetcherTest {
 
             assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(40L * VALUE_BYTES);
             assertThat(page.positions()).containsExactly(RECORD_COUNT - 2, RECORD_COUNT - 1);
+        }
+    }
+
+    @Test
+    void feedWithAnExpiredCursorDoesNotPauseTheExpiry() throws IOException {
+        try (HistoryPair pair = new HistoryPair(directory, 1, new HistoryOptions(true, 40_000, Duration.ofDays(1)))) {
+            var source = new ChangeSource(pair.actual, RandomRecords.TOPOLOGY, 0, Long.MAX_VALUE, 0);
+            for (int round = 0; round < 2; round++) {
+                pair.appendRecords(2_000);
+                pair.writeCheckpoint(() -> pair.expire(1));
+                await().atMost(Duration.ofSeconds(60))
+                        .until(() -> pair.actual.getVersion().getFiles().isEmpty());
+
+                assertThat(source.readPage(new ChangeCursor.ShardPosition(0, 0, 0), 1_000))
+                        .isNull();
+            }
         }
     }
 }

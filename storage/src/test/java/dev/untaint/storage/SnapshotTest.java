@@ -2,6 +2,7 @@ package dev.untaint.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.record.StreamPage;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
@@ -15,8 +16,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class SnapshotTest {
+    /** The stored formats of 0.2.0. */
+    private record Progress(int layoutVersion, long foldedOffset) {}
+
+    private record SnapshotManifest(List<Manifest.BaseFile> files) {}
+
     private static final int KEY_COUNT = 1_000;
     private static final int PAGE_BYTES = 2_000;
 
@@ -93,6 +102,45 @@ class SnapshotTest {
             pair.actual.awaitSnapshots();
             pair.reopen(pair.writeCheckpoint(() -> {}));
             pair.assertEqualStores();
+        }
+    }
+
+    @Test
+    void snapshotsWithoutPairingEntriesAreFoldedAgain() throws IOException, RocksDBException {
+        try (HistoryPair pair = new HistoryPair(directory, 3, HistoryPair.SMALL_FILES)) {
+            pair.appendRecords(3_000);
+            HistoryPair.Snapshot checkpoint = pair.writeCheckpoint(() -> {});
+            writeEmptyUnpairedSnapshots(checkpoint.directory(), pair.actual.getEndOffset());
+
+            pair.reopen(checkpoint);
+
+            pair.assertEqualStores();
+            pair.actual.awaitSnapshots();
+            assertThat(pair.actual.fetchLatest(0, 0, null, PAGE_BYTES)).isInstanceOf(StreamPage.Base.class);
+            pair.reopen(pair.writeCheckpoint(() -> {}));
+            pair.assertEqualStores();
+        }
+    }
+
+    /** Replaces the snapshots of a checkpoint with ones that claim all records, and have no entry. */
+    private void writeEmptyUnpairedSnapshots(Path checkpointDirectory, long foldedOffset)
+            throws IOException, RocksDBException {
+        try (var paths = Files.newDirectoryStream(checkpointDirectory, "history-snapshot*")) {
+            for (Path path : paths) {
+                Files.delete(path);
+            }
+        }
+        Path databaseDirectory = directory.resolve("unpaired");
+        try (Options options = BaseStoreOptions.create();
+                RocksDB database = RocksDB.open(options, databaseDirectory.toString())) {
+            var progress = new Progress(StoreLayout.UNPAIRED_FORMAT_VERSION, foldedOffset);
+            database.put(new byte[] {(byte) 255}, Codecs.get(Progress.class).encode(progress));
+        }
+        var files = BaseFiles.moveToCheckpoint(databaseDirectory, checkpointDirectory, Snapshotter.STORE_NAME);
+        byte[] body = Codecs.get(SnapshotManifest.class).encode(new SnapshotManifest(files));
+        try (FileOutput output = new FileOutput(checkpointDirectory.resolve("history-snapshots-manifest"))) {
+            output.write(0, body, body.length);
+            output.finish();
         }
     }
 

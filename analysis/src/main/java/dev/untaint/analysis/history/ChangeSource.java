@@ -33,7 +33,7 @@ public record ChangeSource(History history, Topology topology, long basePosition
         if (position < basePosition
                 || position > endPosition
                 || (cursor.lossMillis() != ChangeCursor.UNKNOWN && cursor.lossMillis() != lossMillis)
-                || !(history.fetch(shardId, position, null, maxBytes) instanceof StreamPage.Records page)) {
+                || !(history.fetchRecords(shardId, position, maxBytes) instanceof StreamPage.Records page)) {
             return null;
         }
         List<Change> changes = new ArrayList<>();

@@ -49,6 +49,11 @@ public abstract class ForwardingHistory implements History {
     }
 
     @Override
+    public StreamPage.@Nullable Records fetchRecords(int shardId, long afterPosition, int maxBytes) {
+        return delegate.fetchRecords(shardId, afterPosition, maxBytes);
+    }
+
+    @Override
     public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
         return delegate.fetchLatest(shardId, afterPosition, cursor, maxBytes);
     }

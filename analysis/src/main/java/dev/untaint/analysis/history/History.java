@@ -52,6 +52,11 @@ public interface History {
     /** Returns about {@code maxBytes} of the stream after {@code afterPosition}, or of its base state. */
     StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes);
 
+    /** Like {@link #fetch}, but never delays the expiry. Returns null if one of the records has been folded. */
+    default StreamPage.@Nullable Records fetchRecords(int shardId, long afterPosition, int maxBytes) {
+        return fetch(shardId, afterPosition, null, maxBytes) instanceof StreamPage.Records page ? page : null;
+    }
+
     /**
      * Like {@link #fetch}, but takes the shortest way to the stream's end: an empty store, or one that is far behind,
      * gets a recent snapshot instead of the records before it. Each page of the snapshot may have another position.

@@ -70,6 +70,11 @@ public final class OwnedHistory extends ForwardingHistory {
     }
 
     @Override
+    public StreamPage.@Nullable Records fetchRecords(int shardId, long afterPosition, int maxBytes) {
+        return super.fetchRecords(streamIdsByShard.getOrDefault(shardId, shardId), afterPosition, maxBytes);
+    }
+
+    @Override
     public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
         return super.fetchLatest(streamIdsByShard.getOrDefault(shardId, shardId), afterPosition, cursor, maxBytes);
     }

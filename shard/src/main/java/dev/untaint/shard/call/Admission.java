@@ -207,13 +207,16 @@ public final class Admission {
         return call.childDueMillis != 0 && call.stepCount == 0 && parts.effects.holds.holdsChild(call.request);
     }
 
-    /** A client's request may have arrived before its process knew the layout. */
+    /** Covers keyed commands without a stored response, and requests whose process did not know the layout yet. */
     private boolean isRetiredRequest(Call call) {
         return call.stepCount == 0
                 && call.isRoot()
                 && call.childDueMillis == 0
                 && !call.request.isReconciler()
-                && context.topology.isRetired(context.info.service());
+                && context.topology.isRetired(context.info.service())
+                && (call.attempt == null
+                        || call.attempt.entry == null
+                        || call.attempt.entry.call().output() == null);
     }
 
     private boolean isFenced(Call call) {

@@ -54,7 +54,8 @@ final class RequestForwarder {
             onResponse.accept(request.createRefusal(
                     host.code, Outcome.UNAVAILABLE, "service " + host.self.service() + " is not part of the cluster"));
             return;
-        } else if (host.topology.isRetired(owner.service())) {
+        } else if (host.topology.isRetired(owner.service()) && !request.isKeyedCommand(host.code)) {
+            // Only the owner's journal tells whether a keyed command has run.
             onResponse.accept(IngressResponse.createFailure(
                     Outcome.INVALID_REQUEST, "service " + owner.service() + " is retired"));
             return;

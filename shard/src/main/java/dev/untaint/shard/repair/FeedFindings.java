@@ -6,7 +6,6 @@ import dev.untaint.model.record.Op;
 import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.store.Table;
-import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.shard.effect.EffectItems;
 import dev.untaint.shard.effect.KeyForecast;
 import dev.untaint.shard.effect.PairingPlanner;
@@ -82,8 +81,8 @@ final class FeedFindings {
     String getError() {
         return keysWithoutStatus.isEmpty()
                 ? sizeError
-                : "an earlier release split off this shard without the statuses that its repairs gave the effects of"
-                        + " key " + keysWithoutStatus.iterator().next() + ", so their requests cannot be restored";
+                : "this shard lacks the statuses that an earlier release's repair gave the effects of key "
+                        + keysWithoutStatus.iterator().next() + ", so their requests cannot be restored";
     }
 
     /** Counts a member's effect that the repair resolves without a pairing. */
@@ -107,7 +106,9 @@ final class FeedFindings {
         }
         if (mayHavePairings
                 || types.stream().anyMatch(context.code::hasCompensator)
-                || (item instanceof FeedItem.CallEmits call && call.wasRemoved() && isSplitShard())) {
+                || (item instanceof FeedItem.CallEmits call
+                        && call.wasRemoved()
+                        && !call.originals().isEmpty())) {
             forecastsByKey.putIfAbsent(item.key(), KeyForecast.EMPTY);
         }
         onKeyChanged(item.key());
@@ -122,12 +123,6 @@ final class FeedFindings {
                         call.emits().stream().map(FeedItem.CorrectedEmit::payload));
             case FeedItem.CallEmitsWithdrawal _ -> Stream.empty();
         };
-    }
-
-    private boolean isSplitShard() {
-        return context.topology.getChanges().stream()
-                .anyMatch(change ->
-                        change instanceof LayoutChange.SplitShard split && split.shardId() == context.info.id());
     }
 
     /** The items or the stored pairings of {@code key} have changed. */
@@ -229,7 +224,7 @@ final class FeedFindings {
                 .flatMap(previous -> previous.findings().stream())
                 .forEach(finding -> addCount(finding, -1));
         forecast.findings().forEach(finding -> addCount(finding, 1));
-        if (forecast.lacksStatus() && isSplitShard()) {
+        if (forecast.lacksStatus()) {
             keysWithoutStatus.add(key);
         } else {
             keysWithoutStatus.remove(key);

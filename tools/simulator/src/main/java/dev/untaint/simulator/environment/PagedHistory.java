@@ -42,6 +42,11 @@ public final class PagedHistory extends ForwardingHistory implements HistoryWrit
     }
 
     @Override
+    public StreamPage.@Nullable Records fetchRecords(int shardId, long afterPosition, int maxBytes) {
+        return history.fetchRecords(shardId, afterPosition, PAGE_BYTES);
+    }
+
+    @Override
     public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
         return history.fetchLatest(shardId, afterPosition, cursor, PAGE_BYTES);
     }

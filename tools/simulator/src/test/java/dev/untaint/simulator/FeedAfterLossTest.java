@@ -1,0 +1,47 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.analysis.history.ChangeCursor;
+import dev.untaint.analysis.history.ChangeSource;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.model.topology.LayoutChange;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.cluster.GroupBackup;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class FeedAfterLossTest {
+    private final Scenario scenario = new Scenario();
+    private final DurableState state = scenario.getCluster().getDurableState();
+
+    @Test
+    @ExpectedFailure(message = "the page after the move")
+    void feedContinuesAfterAMoveIntoAGroupWithAnEarlierLoss() {
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runCommand(USER, B, add(1));
+        scenario.restoreAndAcceptLoss(backup);
+        scenario.runCommand(USER, A, add(1));
+        ChangeSource source = openChanges();
+        var cursor = new ChangeCursor.ShardPosition(0, source.endPosition(), source.lossMillis());
+
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(0, new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(0, 1)));
+        scenario.runFor(10_000);
+        assertThat(state.getTopology().getShard(0).group()).isEqualTo(1);
+
+        assertThat(openChanges().readPage(cursor, 1_000))
+                .as("the page after the move")
+                .isNotNull();
+    }
+
+    private ChangeSource openChanges() {
+        return Objects.requireNonNull(state.openChanges(state.getTopology().getShard(0)));
+    }
+}
