@@ -1,16 +1,13 @@
 package dev.untaint.api;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +45,9 @@ public final class Service {
 
     private Service(Builder builder) {
         name = builder.name;
-        version = builder.version != null ? builder.version : computeChecksum(builder.definingClass);
+        version = builder.version != null
+                ? builder.version
+                : CodeChecksum.computeChecksum(builder.definingClass, builder.handlerClasses);
         handlers = copyInOrder(builder.handlers);
         operations = copyInOrder(builder.operations);
         effects = copyInOrder(builder.effects);
@@ -116,21 +115,6 @@ public final class Service {
         return authenticator;
     }
 
-    /** Returns an empty string for a class that has no class file. */
-    private static String computeChecksum(Class<?> type) {
-        try (InputStream classFile =
-                type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-            if (classFile == null) {
-                return "";
-            }
-            CRC32 checksum = new CRC32();
-            checksum.update(classFile.readAllBytes());
-            return Long.toHexString(checksum.getValue());
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read the class file of " + type.getName(), e);
-        }
-    }
-
     private static <V> Map<String, V> copyInOrder(Map<String, V> entries) {
         return Collections.unmodifiableMap(new LinkedHashMap<>(entries));
     }
@@ -144,6 +128,7 @@ public final class Service {
         private final Map<String, KeyRule> rules = new LinkedHashMap<>();
         private final Map<String, Field<?>> pinnedFields = new LinkedHashMap<>();
         private final Map<String, Service> earlierVersions = new LinkedHashMap<>();
+        private final Set<Class<?>> handlerClasses = new HashSet<>();
         private final Class<?> definingClass;
         private @Nullable Authenticator authenticator;
         private @Nullable String version;
@@ -158,7 +143,8 @@ public final class Service {
 
         /**
          * Names this version of the code, such as a commit, in at most 256 characters. The history records which
-         * version ran each step. The default is a checksum of the class that calls {@link Service#named}.
+         * version ran each step. The default is a checksum of the class that calls {@link Service#named}, those of the
+         * handlers, and all that they refer to. It does not cover settings, resources or code that is only injected.
          */
         public Builder version(String codeVersion) {
             if (codeVersion.length() > MAX_VERSION_LENGTH) {
@@ -171,18 +157,19 @@ public final class Service {
 
         /** Registers a query handler. */
         public <I, O> Builder query(QueryRef<I, O> ref, QueryHandler<I, O> handler, HandlerOption... options) {
-            return addHandler(new HandlerDefinition.Query<>(ref, handler, Set.copyOf(List.of(options))));
+            return addHandler(new HandlerDefinition.Query<>(ref, handler, Set.copyOf(List.of(options))), handler);
         }
 
         /** Registers a query handler that has no input. */
         public <O> Builder query(
                 QueryRef<Void, O> ref, Function<QueryContext, @Nullable O> handler, HandlerOption... options) {
-            return query(ref, (context, input) -> handler.apply(context), options);
+            QueryHandler<Void, O> adapter = (context, input) -> handler.apply(context);
+            return addHandler(new HandlerDefinition.Query<>(ref, adapter, Set.copyOf(List.of(options))), handler);
         }
 
         /** Registers a command handler. */
         public <I, O> Builder command(CommandRef<I, O> ref, CommandHandler<I, O> handler, HandlerOption... options) {
-            return addHandler(new HandlerDefinition.Command<>(ref, handler, Set.copyOf(List.of(options))));
+            return addHandler(new HandlerDefinition.Command<>(ref, handler, Set.copyOf(List.of(options))), handler);
         }
 
         /** Registers a command handler that has no output. */
@@ -192,7 +179,7 @@ public final class Service {
                 handler.accept(context, input);
                 return null;
             };
-            return command(ref, adapter, options);
+            return addHandler(new HandlerDefinition.Command<>(ref, adapter, Set.copyOf(List.of(options))), handler);
         }
 
         /** Registers an operation for {@link CommandContext#apply}. */
@@ -286,12 +273,14 @@ public final class Service {
             return new Service(this);
         }
 
-        private Builder addHandler(HandlerDefinition<?, ?> definition) {
+        private Builder addHandler(HandlerDefinition<?, ?> definition, Object handler) {
             HandlerRef<?, ?> ref = definition.ref();
             if (!ref.service().equals(name)) {
                 throw new IllegalArgumentException(
                         "handler '%s' belongs to service '%s', not '%s'".formatted(ref.name(), ref.service(), name));
             }
+            // A lambda has no class file of its own.
+            handlerClasses.add(handler.getClass().getNestHost());
             return register("handler", handlers, ref.name(), definition);
         }
 

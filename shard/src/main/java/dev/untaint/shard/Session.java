@@ -92,6 +92,7 @@ final class Session extends SessionScope {
                         context.ids.getLastMillis() - context.getClusterMillis(),
                         0,
                         IdGenerator.RESERVATION_MILLIS + Leases.MAX_EXTENSION_MILLIS);
+        calls.codeVersions.onStreamOpened(opened);
         stream.open(opened.writerEpoch(), opened.endPosition());
         recovery.start(opened.endPosition());
     }

@@ -101,6 +101,18 @@ class StepDetailsTest extends ShardFixture {
     }
 
     @Test
+    void firstRecordedVersionDoesNotCoverTheTimeOfAnEarlierProcess() {
+        long restartMillis = process.getWallMillis();
+        service.version = "a";
+        crashAndRestart();
+        submit("k", "increment");
+
+        assertThat(group.getRecords(StreamRecord.CodeStarted.class))
+                .singleElement()
+                .matches(started -> Timestamps.getTimeMillis(started.timestamp()) >= restartMillis);
+    }
+
+    @Test
     void recordsEachChangeOfTheCodeVersionBeforeItsFirstStep() {
         for (String version : List.of("a", "a", "b")) {
             service.version = version;

@@ -20,7 +20,7 @@ public enum Confirmation {
     ALLOW_LEGACY_OPERATIONS("%d fields would repeat operations on JSON that an earlier release has recorded. If their"
             + " types have changed since, the result can differ, and readers of equal values can be undone"),
     ALLOW_OTHER_CODE("%d calls would run with other code than that of their time, whose version is unknown, is not"
-            + " registered with earlierVersion, or does not reproduce them"),
+            + " registered with earlierVersion, has changed between their steps, or does not reproduce them"),
     ALLOW_MARKED_CHILDREN("%d child requests would be removed as forged, although their senders are kept. They may"
             + " be the timers and jobs of honest requests from before the range. The list `marked-children` has"
             + " them, with the roots that a new plan can exclude");

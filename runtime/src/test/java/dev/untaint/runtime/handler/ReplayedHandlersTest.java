@@ -24,14 +24,17 @@ import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.Limits;
+import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.TaskItem;
 import dev.untaint.shard.replay.ReplayExecutor;
 import dev.untaint.transport.NodeEventLoop;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -138,7 +141,8 @@ class ReplayedHandlersTest {
                 })
                 .build();
 
-        CallExecution rerun = rerun(service, recorded, new Op.Put("rate", new Value.Int(99), new Value.Int(0)));
+        CallExecution rerun = rerun(
+                service, DeploymentHistory.EMPTY, recorded, new Op.Put("rate", new Value.Int(99), new Value.Int(0)));
 
         assertThat(rerun.stopReason()).isNull();
         assertThat(Objects.requireNonNull(rerun.output()).body()).isEqualTo(recorded);
@@ -180,6 +184,24 @@ class ReplayedHandlersTest {
 
         assertThat(rerun.stopReason()).isEqualTo(StopReason.NOT_REPRODUCIBLE);
         assertThat(rerun.output()).isNull();
+    }
+
+    @Test
+    void newSendToAServiceWithARetirementOfUnknownTimeStopsItsSender() throws Exception {
+        var history = new DeploymentHistory(
+                new TreeMap<>(Map.of(0L, "v1")), Long.MAX_VALUE, List.of(new LayoutChange.SetRetired("ledger", true)));
+        Service service = createService(createCorrectedPath(context -> context.send(PAY, "other", null)));
+
+        assertThat(rerun(service, DeploymentHistory.EMPTY, null).stopReason()).isNull();
+        assertThat(rerun(service, history, null).stopReason()).isEqualTo(StopReason.NOT_REPRODUCIBLE);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the default version")
+    void defaultVersionCoversInjectedCode() {
+        assertThat(createService(context -> context.set(RATE, 1L)).version())
+                .as("the default version")
+                .isNotEqualTo(createService(context -> context.set(RATE, 2L)).version());
     }
 
     @Test
@@ -246,15 +268,19 @@ class ReplayedHandlersTest {
     }
 
     private static CallExecution rerun(Consumer<CommandContext> handler, Op... recordedWrites) throws Exception {
-        Service service = Service.named("ledger")
+        return rerun(createService(handler), DeploymentHistory.EMPTY, null, recordedWrites);
+    }
+
+    private static Service createService(Consumer<CommandContext> handler) {
+        return Service.named("ledger")
                 .operation(ADD)
                 .voidCommand(PAY, (context, _) -> handler.accept(context))
                 .build();
-        return rerun(service, null, recordedWrites);
     }
 
     @SuppressWarnings("NullAway") // No handler here calls over HTTP, so the tickets need no network.
-    private static CallExecution rerun(Service service, byte @Nullable [] recordedOutput, Op... recordedWrites)
+    private static CallExecution rerun(
+            Service service, DeploymentHistory history, byte @Nullable [] recordedOutput, Op... recordedWrites)
             throws Exception {
         var step = new TaskItem.OriginalStep(
                 List.of(),
@@ -288,7 +314,7 @@ class ReplayedHandlersTest {
             var host = new ServiceHost(
                     service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);
             CompletableFuture<byte[]> results = new CompletableFuture<>();
-            new ReplayExecutor(host, Limits.DEFAULTS, _ -> {}, () -> DeploymentHistory.EMPTY)
+            new ReplayExecutor(host, Limits.DEFAULTS, _ -> {}, () -> history)
                     .execute(
                             TaskItem.LIST_CODEC.encode(List.of(TaskItem.CODEC.encode(call))),
                             (content, _) -> results.complete(content));

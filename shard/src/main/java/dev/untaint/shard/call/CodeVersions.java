@@ -2,10 +2,12 @@ package dev.untaint.shard.call;
 
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.lineage.Branch;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.store.Table;
 import dev.untaint.model.topology.LayoutChange;
+import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.stream.RecoveredState;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
@@ -27,11 +29,17 @@ public final class CodeVersions {
 
     private long completeFromTimestamp;
     private long deploymentTimestamp;
+    private boolean isFirstOwner;
     private @Nullable DeploymentHistory history;
 
     CodeVersions(SessionScope session, ShardContext context) {
         this.session = session;
         this.context = context;
+    }
+
+    public void onStreamOpened(StreamMessage.StreamOpened opened) {
+        isFirstOwner = opened.lineage().branches().stream()
+                .allMatch(branch -> branch.equals(Branch.INITIAL) || branch.id() == opened.processId());
     }
 
     /** Runs {@code onRecorded} once the stream durably has the present version. */
@@ -61,9 +69,13 @@ public final class CodeVersions {
         session.stream.awaitDurable(position, onRecorded);
     }
 
-    /** The first version of an initial service also covers the calls that have waited for its start. */
+    /**
+     * The first version of an initial service also covers the calls that have waited for its start. An empty stream
+     * alone does not show that it is the first, since a process of an earlier release could serve without a record.
+     */
     private boolean isFirstDeployment() {
-        return session.stream.getLastPosition() == 0
+        return isFirstOwner
+                && session.stream.getLastPosition() == 0
                 && context.topology.getChanges().stream()
                         .noneMatch(change -> change instanceof LayoutChange.AddService added
                                 && added.service().equals(context.info.service()));

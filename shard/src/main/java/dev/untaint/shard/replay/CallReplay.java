@@ -67,9 +67,11 @@ final class CallReplay implements ItemRun {
                 info, call.service(), call.handler(), call.queryExpected() || (info != null && info.query()));
     }
 
+    /** It is false for the root call of a child request, since its sender has checked the service. */
     private boolean mayHaveBeenRetired() {
         long timestamp = Objects.requireNonNull(call.rerun()).startTimestamp();
-        return context.deployments().getServiceState(call.service(), timestamp) == ServiceState.UNKNOWN;
+        return !call.path().isEmpty()
+                && context.deployments().getServiceState(call.service(), timestamp) == ServiceState.UNKNOWN;
     }
 
     private static @Nullable RecordedOutput findRecordedRefusal(TaskItem.RunCall call) {

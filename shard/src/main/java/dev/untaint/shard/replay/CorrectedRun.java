@@ -189,19 +189,24 @@ final class CorrectedRun extends HandlerRun {
 
     @Override
     public long createChildId(String service, String childKey, String handler, long delayMillis) {
-        if (!correspondence.hasOriginalSend(service, childKey, handler, delayMillis) && isRetired(service)) {
-            throw DeploymentHistory.createRefusal(service);
+        if (!correspondence.hasOriginalSend(service, childKey, handler, delayMillis)) {
+            ServiceState state = getServiceState(service);
+            if (state == ServiceState.RETIRED) {
+                throw DeploymentHistory.createRefusal(service);
+            }
+            // A stop of the child alone would leave the sender's request half done.
+            requireCode(state != ServiceState.UNKNOWN);
         }
         return correspondence.takeChildId(service, childKey, handler, delayMillis);
     }
 
-    private boolean isRetired(String service) {
+    private ServiceState getServiceState(String service) {
         DeploymentHistory history = context.deployments();
         if (!history.wasEverRetired(service)) {
-            return false;
+            return ServiceState.ACTIVE;
         }
         periods.add(new CodeUse.StepPeriod(stepIndex, history.getPeriod(stepTimestamp)));
-        return history.getServiceState(service, stepTimestamp) == ServiceState.RETIRED;
+        return history.getServiceState(service, stepTimestamp);
     }
 
     @Override
@@ -326,7 +331,7 @@ final class CorrectedRun extends HandlerRun {
             wasRejected = before.rejected();
         }
         RecordedOutput rejection = wasRejected ? reply : isSame ? null : findRejection(target, startedCount);
-        if (rejection == null && calleeId < 0 && isRetired(target.service())) {
+        if (rejection == null && calleeId < 0 && getServiceState(target.service()) == ServiceState.RETIRED) {
             rejection = toReply(DeploymentHistory.createRefusal(target.service()));
         }
         TaskItem.PredictedReply predicted = repliesByCallee.get(calleeId);

@@ -25,13 +25,25 @@ record HandlerLookup(String version, @Nullable HandlerCode code, boolean isExact
                     Objects.requireNonNull(call.rerun()).startTimestamp(),
                     false);
         }
+        HandlerLookup lookup = null;
         for (TaskItem.OriginalStep step : original.steps()) {
-            if (step.timestamp() != Timestamps.NONE) {
-                return findHandler(context, call.handler(), step.timestamp(), true);
+            if (step.timestamp() != Timestamps.NONE
+                    && (lookup == null
+                            || !lookup.version.equals(context.deployments().getVersionAt(step.timestamp())))) {
+                HandlerLookup next = findHandler(context, call.handler(), step.timestamp(), true);
+                lookup = lookup == null ? next : lookup.resumeWith(next);
             }
+        }
+        if (lookup != null) {
+            return lookup;
         }
         long timeMillis = original.steps().getFirst().timeMillis() - DeploymentHistory.UNRECORDED_LAG_MILLIS;
         return findHandler(context, call.handler(), Timestamps.createFirst(timeMillis), false);
+    }
+
+    /** One handler runs all steps of a rerun, so it is other code for a call that another one has resumed. */
+    private HandlerLookup resumeWith(HandlerLookup next) {
+        return new HandlerLookup(next.version, next.code, isExact && next.isExact && Objects.equals(code, next.code));
     }
 
     private static HandlerLookup findHandler(

@@ -100,6 +100,20 @@ class ReplayVersionTest {
     }
 
     @Test
+    void childThatAnotherVersionHasResumedNeedsAConfirmation() {
+        scenario.runCommand(FORGER, A, set(0));
+        Program child = Program.createCommand(
+                A, new Instruction.Sleep(3_000), new Instruction.AtLeast(FIELD, 1, true), add(100));
+        scenario.runCommand(USER, A, new Instruction.Send(child, 0));
+        scenario.runFor(500);
+        deployment.deployVersion(
+                scenario.getCluster(), new Deployment.Version(0, Map.of("command", 1, "query", 0), List.of(0)));
+        scenario.runFor(15_000);
+
+        assertReplayGives(5 + 100, Confirmation.ALLOW_OTHER_CODE);
+    }
+
+    @Test
     void planIsComputedAgainAfterADeployment() {
         runSaleWithoutCall();
         deployVersion(10, 0);

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.replay;
 
+import dev.untaint.model.record.CallId;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
@@ -62,6 +63,18 @@ final class OriginalRecords {
     private boolean isSuperseded(StreamRecord.Step step) {
         return ExecutedStep.isAborted(step)
                 && !Objects.equals(lastTimestamps.get(createStepId(step)), step.timestamp());
+    }
+
+    /** Returns the timestamps of the recorded steps of {@code call}, in order. */
+    List<Long> listTimestamps(CallId call) {
+        return stepRecords.stream()
+                .map(durable -> (StreamRecord.Step) durable.record())
+                .filter(step -> step.request().id() == call.requestId()
+                        && step.callPath().equals(call.callPath())
+                        && !isSuperseded(step))
+                .map(StreamRecord.Step::timestamp)
+                .sorted()
+                .toList();
     }
 
     /** Also works for a new child, which has no record. */

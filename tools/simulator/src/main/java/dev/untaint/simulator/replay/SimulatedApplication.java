@@ -75,14 +75,27 @@ record SimulatedApplication(
         NavigableMap<Long, String> recorded =
                 deployment.listRecordedVersions(new ServiceKey(key.service(), key.name()));
         recorded.put(Long.MIN_VALUE, DeploymentHistory.UNKNOWN_VERSION);
-        Integer executed = call.originalPath() == null
-                ? null
-                : deployment.findExecutedVersion(new CallId(call.request().id(), call.originalPath()));
-        return new Versions(List.copyOf(recorded.values()), registered)
-                .listCode(
-                        executed != null
-                                ? Deployment.formatVersion(executed)
-                                : recorded.floorEntry(order.timestamp()).getValue());
+        var versions = new Versions(List.copyOf(recorded.values()), registered);
+        List<Long> timestamps = List.of();
+        if (call.originalPath() != null) {
+            var callId = new CallId(call.request().id(), call.originalPath());
+            Integer executed = deployment.findExecutedVersion(callId);
+            if (executed != null) {
+                return versions.listCode(Deployment.formatVersion(executed));
+            }
+            timestamps = records.listTimestamps(callId);
+        }
+        List<List<Code>> codeByStep = (timestamps.isEmpty() ? List.of(order.timestamp()) : timestamps)
+                .stream()
+                        .map(timestamp ->
+                                versions.listCode(recorded.floorEntry(timestamp).getValue()))
+                        .toList();
+        // A call that another handler has resumed has no exact code.
+        return codeByStep.stream().distinct().count() == 1
+                ? codeByStep.getLast()
+                : codeByStep.getLast().stream()
+                        .map(code -> new Code(code.application(), true, code.isLookupResult()))
+                        .toList();
     }
 
     private Versions.Registered registerVersion(int other, boolean hasHandler) {
