@@ -74,7 +74,7 @@ groups:
         expr: untaint_restored_effects_held == 1
         for: 15m
         annotations:
-          summary: A restored cluster runs no effect until `untaint backup release-effects`.
+          summary: No effect runs until `untaint backup release-effects` after a restore, or until a pending `reapply` is done.
       - alert: UntaintCertificateExpiring
         expr: untaint_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         annotations:

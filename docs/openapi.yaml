@@ -1054,7 +1054,14 @@ paths:
   /v1/release-effects:
     post:
       tags: [Cluster]
-      description: Lets a restored cluster run its effects and compensators, and a log group that has lost a replay its effects.
+      description: Lets a restored cluster run its effects and compensators.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                without_reapply: {type: boolean, description: 'Also ends the wait for a `reapply`, in any cluster, so forged effects may run.'}
       responses:
         '200':
           description: OK
@@ -1062,8 +1069,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [awaited_repair_ids]
+                required: [awaited_repair_ids, awaits_reapply]
                 properties:
+                  awaits_reapply: {type: boolean, description: 'All effects still wait for a `reapply`.'}
                   awaited_repair_ids: {type: array, items: {type: string}, description: 'Applied repairs that have not committed. If there is one, only compensators are released, and you repeat the call when it is done.'}
         default: {$ref: '#/components/responses/Error'}
 
@@ -1856,6 +1864,7 @@ components:
         reconciled: {type: boolean, description: 'Only if its type has a reconciler: whether that books, or has booked, the difference.'}
         error: {type: string, description: 'Of a `reconciliation_failed` row.'}
         cause_effect_id: {type: string, description: 'Of a `missing_consequence` row.'}
+        may_have_other_id: {type: boolean, description: 'The outcome is unknown, and the original of this restored cluster may have executed the effect under another id.'}
         list_incomplete: {type: boolean}
 
     Violation:
@@ -2131,6 +2140,7 @@ components:
       required: [released]
       properties:
         released: {type: integer}
+        skipped: {type: integer, description: 'Rows with `may_have_other_id`, which only `effect_ids` releases.'}
 
     LiftRequest:
       type: object
@@ -2253,7 +2263,7 @@ components:
       properties:
         coordinator: {type: string}
         backup_lag_seconds: {type: [number, 'null'], description: The age of the newest backup. Null before the first.}
-        effects_held: {type: boolean, description: 'The cluster is restored, and no operator has released its effects.'}
+        effects_held: {type: boolean, description: 'All effects wait: for the release of a restored cluster, or for a `reapply`.'}
         log_leaders: {type: array, items: {type: string}}
         pending_sends: {type: integer}
         pending_effects: {type: integer}

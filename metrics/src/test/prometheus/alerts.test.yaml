@@ -199,7 +199,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a}
             exp_annotations:
-              summary: 'A restored cluster runs no effect until `untaint backup release-effects`.'
+              summary: 'No effect runs until `untaint backup release-effects` after a restore, or until a pending `reapply` is done.'
   - interval: 1m
     input_series:
       - {series: 'untaint_log_commit_seconds_total{instance="a"}', values: '0+12x20'}

@@ -11,11 +11,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ public final class BackupWriter implements AutoCloseable {
     private final List<LogWriter> logs = new ArrayList<>();
 
     /** By name, the last manifests: from the oldest whose batches the next backup needs, or else only the last. */
-    private final LinkedHashMap<String, Manifest> chain = new LinkedHashMap<>();
+    private final LinkedHashMap<String, ChainEntry> chain = new LinkedHashMap<>();
 
     private final FileAudit audit;
 
@@ -48,6 +47,8 @@ public final class BackupWriter implements AutoCloseable {
     private @Nullable String claimName;
 
     private boolean isAudited;
+
+    private record ChainEntry(Manifest manifest, long sizeBytes) {}
 
     /** {@code clusterFile} gives the addresses, the root token and the certificates. */
     public BackupWriter(ClusterFile clusterFile, Repository repository) {
@@ -92,9 +93,9 @@ public final class BackupWriter implements AutoCloseable {
         requireFiles(manifest);
         String name = repository.writeManifest(manifest);
         requireClaim(); // The volume may have gone since the audit.
-        chain.put(name, manifest);
+        chain.put(name, new ChainEntry(manifest, Repository.computeSizeBytes(manifest)));
         long neededCount = chain.sequencedValues().reversed().stream()
-                .takeWhile(earlier -> !precedesBases(earlier, manifest))
+                .takeWhile(earlier -> !precedesBases(earlier.manifest, manifest))
                 .count();
         while (chain.size() > Math.max(1, neededCount)) {
             chain.pollFirstEntry();
@@ -118,10 +119,15 @@ public final class BackupWriter implements AutoCloseable {
 
     /** Throws if the store has lost a file that a restore of {@code manifest} would read, and starts a new chain. */
     private void requireFiles(Manifest manifest) throws IOException, InterruptedException {
-        Set<String> names = new HashSet<>(chain.keySet());
-        names.add(manifest.clusterFile().getName());
-        manifest.logs().forEach(log -> getLog(log.logId()).listBlobs(log).forEach(blob -> names.add(blob.getName())));
-        String missingName = audit.findMissingFile(names);
+        Map<String, Long> sizesByName = new HashMap<>();
+        chain.forEach((name, entry) -> sizesByName.put(name, entry.sizeBytes));
+        sizesByName.put(
+                manifest.clusterFile().getName(), (long) manifest.clusterFile().sizeBytes());
+        manifest.logs()
+                .forEach(log -> getLog(log.logId())
+                        .listBlobs(log)
+                        .forEach(blob -> sizesByName.put(blob.getName(), (long) blob.sizeBytes())));
+        String missingName = audit.findMissingFile(sizesByName);
         if (missingName != null) {
             logs.clear();
             chain.clear();

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,25 +29,33 @@ final class FileAudit {
         this.repository = repository;
     }
 
-    /** Returns an element of {@code names} that the store lacks, or null if all checked ones are present. */
-    @Nullable String findMissingFile(Set<String> names) throws IOException, InterruptedException {
+    /** Returns a name that the store lacks, or null if all checked ones are present. Throws for a wrong size. */
+    @Nullable String findMissingFile(Map<String, Long> sizesByName) throws IOException, InterruptedException {
+        Set<String> names = sizesByName.keySet();
         checkedNames.retainAll(names);
         int remainingCount = checkedNames.size();
         String missingName = checkFiles(
-                names.stream().filter(name -> !checkedNames.contains(name)).toList());
+                names.stream().filter(name -> !checkedNames.contains(name)).toList(), sizesByName);
         long deadlineNanos = System.nanoTime() + MAX_ROTATION_TIME.toNanos();
         while (missingName == null && remainingCount > 0) {
-            missingName = checkFiles(checkedNames.stream()
-                    .limit(Math.min(remainingCount, BATCH_FILE_COUNT))
-                    .toList());
+            missingName = checkFiles(
+                    checkedNames.stream()
+                            .limit(Math.min(remainingCount, BATCH_FILE_COUNT))
+                            .toList(),
+                    sizesByName);
             remainingCount = System.nanoTime() - deadlineNanos < 0 ? remainingCount - BATCH_FILE_COUNT : 0;
         }
         return missingName;
     }
 
-    private @Nullable String checkFiles(List<String> names) throws IOException, InterruptedException {
-        int index =
-                Tasks.runAll(names, Tasks.MAX_TRANSFERS, repository::hasFile).indexOf(false);
+    private @Nullable String checkFiles(List<String> names, Map<String, Long> sizesByName)
+            throws IOException, InterruptedException {
+        names.forEach(checkedNames::remove); // After an exception, each call checks them first.
+        int index = Tasks.runAll(
+                        names,
+                        Tasks.MAX_TRANSFERS,
+                        name -> repository.hasFile(name, Objects.requireNonNull(sizesByName.get(name))))
+                .indexOf(false);
         if (index >= 0) {
             checkedNames.clear(); // A store seldom loses only one file.
             return names.get(index);

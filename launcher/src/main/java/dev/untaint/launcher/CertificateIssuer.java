@@ -92,13 +92,18 @@ public final class CertificateIssuer {
      * {@code now}. Returns the files that it wrote.
      */
     public static List<Path> issueCertificates(ClusterFile cluster, Instant now) {
+        return issueCertificates(cluster, now, false);
+    }
+
+    /** With {@code mayHaveRunWithoutTls}, the first run keeps the causes valid that were signed with the public key. */
+    public static List<Path> issueCertificates(ClusterFile cluster, Instant now, boolean mayHaveRunWithoutTls) {
         ClusterTls tls = requireTls(cluster);
         CertificateIssuer issuer = new CertificateIssuer(tls, now);
         try {
             for (Authority authority : Authority.values()) {
                 issuer.createAuthority(authority);
             }
-            issuer.createCauseKey(!issuer.writtenFiles.isEmpty());
+            issuer.createCauseKey(mayHaveRunWithoutTls && !issuer.writtenFiles.isEmpty());
             for (NodeConfig node : cluster.nodes()) {
                 Authority authority = node.isLogNodeOrSpare() ? Authority.LOG : Authority.SERVICE;
                 issuer.issueCertificate(authority, node.name(), createHostNames(node), tls.getNodeFile(node.name()));

@@ -81,6 +81,12 @@ public record ClusterDirectory(Path path) {
         }
     }
 
+    /** Returns the files that it wrote. A cluster that was created or restored with TLS has never run without it. */
+    public List<Path> issueCertificates(Instant now) {
+        return CertificateIssuer.issueCertificates(
+                readClusterFile(), now, !hasSpec() || !readSpec().settings().tlsEnabled());
+    }
+
     public Path getClusterFilePath() {
         return path.resolve(ClusterFile.FILE_NAME);
     }

@@ -341,6 +341,28 @@ class BackupTest {
     }
 
     @Test
+    void writerReportsNoBackupUntilATruncatedFileIsDeleted() throws Exception {
+        try (BackupWriter writer = new BackupWriter(original.cluster().getClusterFile(), repository)) {
+            writer.createBackup();
+            String manifestName = repository.getManifestName(null);
+            for (String name :
+                    List.of(repository.readManifest(manifestName).clusterFile().getName(), manifestName)) {
+                Path file = directory.resolve("backup").resolve(name);
+                byte[] content = Files.readAllBytes(file);
+                Files.write(file, new byte[1]);
+                for (int attempt = 0; attempt < 2; attempt++) {
+                    assertThatThrownBy(writer::createBackup).hasMessageContaining(file + " is corrupt");
+                }
+                Files.write(file, content);
+            }
+            Path manifestFile = directory.resolve("backup").resolve(manifestName);
+            Files.delete(manifestFile);
+            assertThatThrownBy(writer::createBackup).hasMessageContaining("is missing");
+            BackupVerifier.verifyBackup(repository, writer.createBackup());
+        }
+    }
+
+    @Test
     void writerLeavesTheMountPointOfAnAbsentVolumeEmpty() throws Exception {
         Path root = directory.resolve("backup");
         try (BackupWriter writer = new BackupWriter(original.cluster().getClusterFile(), repository)) {

@@ -122,6 +122,40 @@ class RestoreForkTest {
     }
 
     @Test
+    void discardedDuplicateThatARepairListsIsReleasedOnlyByItsId() throws Exception {
+        try (ScriptCluster original = startOriginal()) {
+            original.cluster().getNodes().stopNode("s1-0");
+            original.runCommand("ada", "order", Op.send("a", Op.emit("email", 0)));
+            backups.createBackup(original.cluster());
+        }
+        try (ScriptCluster restored = restoreCluster()) {
+            AdminClient admin = restored.cluster().getAdminClient();
+            ProcessCluster.waitUntil(
+                    "the child", () -> !admin.getList(DUPLICATES_PATH).isEmpty());
+            String id =
+                    admin.getList(DUPLICATES_PATH).getFirst().path("effect_id").asString();
+            resolveDuplicates(admin, "discard", id);
+            admin.post("/v1/release-effects", Map.of());
+            String removalId =
+                    restored.cluster().repair(Selector.ofPrincipal("ada")).getId();
+            String revertId =
+                    restored.cluster().repair(RepairRequest.revert(removalId)).getId();
+            String path = AdminClient.getRepairPath(revertId) + "/worklist";
+
+            assertThat(admin.getList(path))
+                    .singleElement()
+                    .matches(row -> row.path("may_have_other_id").asBoolean());
+            JsonNode response = admin.post(path + "/releases", Map.of("all", true, "note", "all"));
+            assertThat(response.path("released").asInt()).isZero();
+            assertThat(response.path("skipped").asInt()).isOne();
+            assertThat(sink.executedIds).isEmpty();
+
+            admin.post(path + "/releases", Map.of("effect_ids", List.of(id), "note", "not paid"));
+            ProcessCluster.waitUntil("the effect", () -> sink.executedIds.contains(id));
+        }
+    }
+
+    @Test
     void repairCancelsOnlyWhatTheOriginalCannotHaveExecuted() throws Exception {
         try (ScriptCluster original = startOriginal()) {
             original.cluster().getNodes().stopNode("s1-0");

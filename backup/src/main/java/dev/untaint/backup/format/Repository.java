@@ -58,6 +58,16 @@ public final class Repository implements AutoCloseable {
         return store.findSize(name).isPresent();
     }
 
+    /** Returns whether the file exists. Throws if it has another size than {@code sizeBytes}. */
+    public boolean hasFile(String name, long sizeBytes) throws IOException {
+        OptionalLong size = store.findSize(name);
+        if (size.isPresent() && size.getAsLong() != sizeBytes) {
+            throw new IOException("%s is corrupt: it has %d bytes, expected %d; delete it, or use another URL"
+                    .formatted(store.locateFile(name), size.getAsLong(), sizeBytes));
+        }
+        return size.isPresent();
+    }
+
     /**
      * Reserves the store for the backups of {@code clusterId}, and returns the name of the claim's file. Throws {@link
      * IllegalArgumentException} if it is another cluster's. Of two concurrent claims, at most one succeeds.
@@ -106,12 +116,7 @@ public final class Repository implements AutoCloseable {
 
     /** Throws if the file has the wrong size, since it cannot be replaced. */
     public boolean hasBlob(Blob blob) throws IOException {
-        OptionalLong size = store.findSize(blob.getName());
-        if (size.isPresent() && size.getAsLong() != blob.sizeBytes()) {
-            throw new IOException("%s is corrupt: it has %d bytes, expected %d; delete it, or use another URL"
-                    .formatted(store.locateFile(blob.getName()), size.getAsLong(), blob.sizeBytes()));
-        }
-        return size.isPresent();
+        return hasFile(blob.getName(), blob.sizeBytes());
     }
 
     public byte[] readBlob(Blob blob) throws IOException {
@@ -146,6 +151,11 @@ public final class Repository implements AutoCloseable {
                 formatPrefix(manifest.timeMillis()) + "-" + Blob.of(content).digest() + ".json";
         store.createFile(name, content);
         return name;
+    }
+
+    /** Returns the size of the file that {@link #writeManifest} writes. */
+    public static long computeSizeBytes(Manifest manifest) {
+        return encodeJson(manifest).length;
     }
 
     public Manifest readManifest(String name) throws IOException {

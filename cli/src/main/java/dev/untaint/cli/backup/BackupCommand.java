@@ -160,19 +160,31 @@ public final class BackupCommand {
     }
 
     @Command(name = "release-effects", description = "Lets a restored cluster run its effects and compensators.")
-    void releaseEffects(@Mixin AdminOptions options) throws InterruptedException {
+    void releaseEffects(
+            @Mixin AdminOptions options,
+            @Option(
+                            names = "--without-reapply",
+                            description = "Also ends the wait for a reapply, so forged effects may run.")
+                    boolean withoutReapply)
+            throws InterruptedException {
+        JsonNode response;
         try (AdminClient admin = options.createAdminClient()) {
-            while (!tryRelease(admin)) {
-                printLine("The applied repairs are done.");
-            }
+            do {
+                response = admin.post("/v1/release-effects", Map.of("without_reapply", withoutReapply));
+            } while (awaitRepairs(admin, response.path("awaited_repair_ids")));
         }
-        printLine("The effects are released, except those that the original may have executed under other ids.");
+        if (response.path("awaits_reapply").asBoolean()) {
+            printLine("All effects still wait for the repair with the mode reapply. If it is a plan, apply it.");
+            printLine("If it cannot run, repeat this command with --without-reapply.");
+            printLine("Effects that the original may have executed under other ids also wait for your decision.");
+        } else {
+            printLine("The effects are released, except those that the original may have executed under other ids.");
+        }
         printLine("List them with: untaint backup duplicates --dir " + options.directory.path);
     }
 
-    /** Returns false if only the compensators are released, after waiting for the repairs that are the reason. */
-    private boolean tryRelease(AdminClient admin) throws InterruptedException {
-        JsonNode awaitedIds = admin.post("/v1/release-effects", Map.of()).path("awaited_repair_ids");
+    /** Returns false if there is none to wait for. Otherwise only the compensators have been released. */
+    private boolean awaitRepairs(AdminClient admin, JsonNode awaitedIds) throws InterruptedException {
         for (JsonNode id : awaitedIds) {
             printLine("The compensators are released. The effects wait for repair " + id.asString() + ".");
             RepairStatus status = admin.awaitRepair(
@@ -182,8 +194,9 @@ public final class BackupCommand {
                         "the effects are still held, since repair %s is %s: %s. Apply a repair, or repeat this command"
                                 .formatted(status.getId(), status.getState(), status.getReason()));
             }
+            printLine("Repair " + status.getId() + " is done.");
         }
-        return awaitedIds.isEmpty();
+        return !awaitedIds.isEmpty();
     }
 
     /** The options that decide on listed effects. */

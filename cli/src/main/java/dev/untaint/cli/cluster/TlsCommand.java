@@ -25,8 +25,7 @@ public final class TlsCommand {
             name = "create",
             description = "Creates the authorities, and each certificate that is missing, outdated or expires soon.")
     void createCertificates(@Mixin DirectoryOption directory) {
-        printFiles(CertificateIssuer.issueCertificates(
-                ClusterDirectory.open(directory.path).readClusterFile(), Instant.now()));
+        printFiles(ClusterDirectory.open(directory.path).issueCertificates(Instant.now()));
     }
 
     @Command(name = "issue", description = "Creates or renews the certificate of a process that joins a service.")

@@ -74,6 +74,14 @@ final class ReleaseCommand implements Callable<Integer> {
             } else {
                 options.getOut()
                         .printf("Released: %,d%n", response.path("released").asLong());
+                long skippedCount = response.path("skipped").asLong();
+                if (skippedCount > 0) {
+                    options.getOut()
+                            .printf(
+                                    "Skipped: %,d that the original cluster may have executed under other ids."
+                                            + " Search the receiver by payload, and release them with --effect-id.%n",
+                                    skippedCount);
+                }
             }
         }
         return ExitCode.OK;

@@ -9,6 +9,7 @@ import dev.untaint.control.lineage.LossGuard;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.ReplacementTable;
+import dev.untaint.model.repair.Policy;
 import dev.untaint.model.topology.LayoutState;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.LogNodeContext;
@@ -289,9 +290,13 @@ public final class Coordinator implements ReplicatedStateMachine {
                 : Double.valueOf(Math.max(0, nowMillis.getAsLong() - state.getBackupMillis()) / 1e3);
     }
 
-    /** Returns whether this is a restored cluster whose effects no operator has released. */
+    /** Returns whether all effects wait, for the release after a restore or for a reapply. */
     public boolean isHoldingEffects() {
-        return state.getPolicies().getPolicy().holdsEffects();
+        return getPolicy().holdsAllEffects();
+    }
+
+    public Policy getPolicy() {
+        return state.getPolicies().getPolicy();
     }
 
     /** Returns null if the repair is unknown. A follower knows only the durable part of a status. */

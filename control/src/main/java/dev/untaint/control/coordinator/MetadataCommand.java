@@ -195,10 +195,16 @@ public sealed interface MetadataCommand {
     @Tag(41)
     record Lift(String principal) implements PolicyCommand {}
 
-    /** Ends the hold with which a restored cluster starts. */
+    /** Ends the hold with which a restored cluster starts, and unless it keeps that, the wait for a reapply. */
     @Tag(105)
     record ReleaseEffects(
-            @Since(12) long timeMillis, @Since(12) boolean onlyCompensators) implements PolicyCommand {}
+            @Since(12) long timeMillis,
+            @Since(12) boolean onlyCompensators,
+            @Since(12) boolean keepsReapplicationHold) implements PolicyCommand {
+        public ReleaseEffects(long timeMillis, boolean onlyCompensators) {
+            this(timeMillis, onlyCompensators, false);
+        }
+    }
 
     /** Holds all effects, unless an operator has released them since {@code lossMillis}. 0 ends that hold. */
     @Tag(118)

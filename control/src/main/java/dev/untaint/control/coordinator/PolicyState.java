@@ -90,9 +90,10 @@ public final class PolicyState {
         policy = createPolicy(policy.version() + 1);
     }
 
-    private void releaseEffects(long timeMillis, boolean onlyCompensators) {
-        if (!onlyCompensators) {
-            holdsEffects = false;
+    private void releaseEffects(MetadataCommand.ReleaseEffects release) {
+        long timeMillis = release.timeMillis();
+        holdsEffects = holdsEffects && release.onlyCompensators();
+        if (!release.onlyCompensators() && !release.keepsReapplicationHold()) {
             awaitsReapplication = false;
             releaseMillis = timeMillis;
         }
@@ -140,8 +141,7 @@ public final class PolicyState {
         CommandResult result = new Accepted(0);
         switch (command) {
             case MetadataCommand.Contain contain -> result = addContainment(contain);
-            case MetadataCommand.ReleaseEffects release ->
-                releaseEffects(release.timeMillis(), release.onlyCompensators());
+            case MetadataCommand.ReleaseEffects release -> releaseEffects(release);
             case MetadataCommand.AwaitReapplication await -> awaitsReapplication = await.lossMillis() > releaseMillis;
             case MetadataCommand.Lift(String principal) -> containments.remove(principal);
             case MetadataCommand.RecordRetention(long retentionMillis) ->

@@ -19,22 +19,37 @@ import java.util.List;
  * @param timestamp that of the emit's step, or a later one. All steps of the consequence follow it.
  * @param kind that of the code which has attempted the effect; see {@link #resolveKind}
  * @param typeId see {@link #deriveTypeId}; {@link #NO_TYPE} up to schema version 11
+ * @param delayMillis that of the emit; 0 up to schema version 11
  */
-public record Cause(long requestId, long effectId, long emitId, int epoch, long timestamp, Kind kind, long typeId) {
+public record Cause(
+        long requestId,
+        long effectId,
+        long emitId,
+        int epoch,
+        long timestamp,
+        Kind kind,
+        long typeId,
+        long delayMillis) {
     public static final long NO_TYPE = 0;
 
-    /** That of tokens and records: the {@link Content}, a byte with the kind, and the type if that is flagged. */
+    /** That of tokens and records: the {@link Content}, a byte with the kind, and the type and delay if flagged. */
     public static final Codec<Cause> CODEC = new Codec<>() {
         private static final int HAS_TYPE = 0x40;
+        private static final int HAS_DELAY = 0x20;
         private final Codec<Content> contentCodec = Codecs.get(Content.class);
 
         @Override
         public void write(ByteWriter writer, Cause cause) {
             contentCodec.write(
                     writer, new Content(cause.requestId, cause.effectId, cause.emitId, cause.epoch, cause.timestamp));
-            writer.writeByte(cause.kind.ordinal() | (cause.typeId == NO_TYPE ? 0 : HAS_TYPE));
+            writer.writeByte(cause.kind.ordinal()
+                    | (cause.typeId == NO_TYPE ? 0 : HAS_TYPE)
+                    | (cause.delayMillis == 0 ? 0 : HAS_DELAY));
             if (cause.typeId != NO_TYPE) {
                 writer.writeFixedLong(cause.typeId);
+            }
+            if (cause.delayMillis != 0) {
+                writer.writeUnsigned(cause.delayMillis);
             }
         }
 
@@ -42,7 +57,8 @@ public record Cause(long requestId, long effectId, long emitId, int epoch, long 
         public Cause read(ByteReader reader) {
             Content content = contentCodec.read(reader);
             int header = reader.readByte() & 0xFF;
-            if ((header & ~HAS_TYPE) >= Kind.values().length) {
+            int ordinal = header & ~(HAS_TYPE | HAS_DELAY);
+            if (ordinal >= Kind.values().length) {
                 throw new MalformedDataException("a cause has the unknown kind " + header);
             }
             return new Cause(
@@ -51,10 +67,16 @@ public record Cause(long requestId, long effectId, long emitId, int epoch, long 
                     content.emitId,
                     content.epoch,
                     content.timestamp,
-                    Kind.values()[header & ~HAS_TYPE],
-                    (header & HAS_TYPE) == 0 ? NO_TYPE : reader.readFixedLong());
+                    Kind.values()[ordinal],
+                    (header & HAS_TYPE) == 0 ? NO_TYPE : reader.readFixedLong(),
+                    (header & HAS_DELAY) == 0 ? 0 : reader.readUnsigned());
         }
     };
+
+    /** Creates one without a delay. */
+    public Cause(long requestId, long effectId, long emitId, int epoch, long timestamp, Kind kind, long typeId) {
+        this(requestId, effectId, emitId, epoch, timestamp, kind, typeId, 0);
+    }
 
     /** The encoding starts with these components. */
     public record Content(long requestId, long effectId, long emitId, int epoch, long timestamp) {}

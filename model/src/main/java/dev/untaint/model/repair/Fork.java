@@ -3,8 +3,10 @@ package dev.untaint.model.repair;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.store.StoredEffect;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One restore from a backup. The original cluster may have continued all that was pending in the backup, until the
@@ -53,6 +55,21 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
         return !isInBackup(emit.effectId())
                 && originalMillis != 0
                 && precedesRelease(originalMillis + emit.delayMillis());
+    }
+
+    /**
+     * Returns the earliest time at which the original could start a client's command under another id, or 0 if it
+     * cannot have: as the consequence of the same message, or as the run {@code abortedRunId}, which may be {@link
+     * Ids#NONE}. A cause that the backup lacks is this cluster's own.
+     */
+    public long findOriginalMillis(@Nullable Cause cause, long abortedRunId) {
+        if (cause != null && isInBackup(cause.effectId())) {
+            long dueMillis = Ids.getTimeMillis(cause.effectId()) + cause.delayMillis();
+            if (precedesRelease(dueMillis)) {
+                return dueMillis;
+            }
+        }
+        return abortedRunId != Ids.NONE && isInBackup(abortedRunId) ? Ids.getTimeMillis(abortedRunId) : 0;
     }
 
     /**

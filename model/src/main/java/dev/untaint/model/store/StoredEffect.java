@@ -125,6 +125,7 @@ public record StoredEffect(
                 attemptEpoch,
                 timestamp == Timestamps.NONE ? Timestamps.createFirst(Ids.getTimeMillis(emit.effectId())) : timestamp,
                 kind,
-                Cause.deriveTypeId(service, emit.type()));
+                Cause.deriveTypeId(service, emit.type()),
+                emit.delayMillis());
     }
 }

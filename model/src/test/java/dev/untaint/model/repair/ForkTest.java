@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
@@ -55,6 +56,35 @@ class ForkTest {
                 .isTrue();
         assertThat(fork.mayHaveDuplicate(new StoredEffect("key", request, emit, 3)))
                 .isFalse();
+    }
+
+    @Test
+    void consequenceHasADuplicateOnlyIfTheOriginalCouldSendItsMessage() {
+        var fork = new Fork(BACKUP_MILLIS, BACKUP_MILLIS + 10 * MINUTE_MILLIS, 0);
+
+        assertThat(fork.findOriginalMillis(createCause(BACKUP_MILLIS, 10 * MINUTE_MILLIS), Ids.NONE))
+                .isEqualTo(fork.releaseMillis());
+        assertThat(fork.findOriginalMillis(createCause(BACKUP_MILLIS, 11 * MINUTE_MILLIS), Ids.NONE))
+                .isZero();
+        assertThat(fork.findOriginalMillis(createCause(BACKUP_MILLIS + 1, 0), Ids.NONE))
+                .as("an effect of the restored cluster")
+                .isZero();
+    }
+
+    private static Cause createCause(long emitMillis, long delayMillis) {
+        var request = new RequestInfo(createId(emitMillis - 1), Ids.NONE, "ada", TraceId.NONE);
+        var emit = new Op.Emit(createId(emitMillis), "message", new byte[0], delayMillis);
+        Cause cause = new StoredEffect("key", request, emit, 0).createCause("orders", 0, Cause.Kind.IRREVERSIBLE);
+        return Cause.CODEC.decode(Cause.CODEC.encode(cause));
+    }
+
+    @Test
+    void newRunHasADuplicateOnlyIfTheBackupHasTheAbortedRun() {
+        var fork = new Fork(BACKUP_MILLIS, Fork.UNRELEASED, 0);
+
+        assertThat(fork.findOriginalMillis(null, createId(BACKUP_MILLIS))).isEqualTo(BACKUP_MILLIS);
+        assertThat(fork.findOriginalMillis(null, createId(BACKUP_MILLIS + 1))).isZero();
+        assertThat(fork.findOriginalMillis(null, Ids.NONE)).isZero();
     }
 
     @Test

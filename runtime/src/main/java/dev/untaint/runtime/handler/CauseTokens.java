@@ -116,6 +116,7 @@ public final class CauseTokens {
         }
         return Ids.isEmitId(cause.emitId())
                 && cause.epoch() >= 0
+                && cause.delayMillis() >= 0
                 && cause.timestamp() >= 0
                 && Timestamps.getTimeMillis(cause.timestamp()) <= limitMillis
                 && cause.effectId() > Ids.NONE
@@ -143,7 +144,8 @@ public final class CauseTokens {
                 Math.min(cause.epoch(), source.epoch()),
                 cause.timestamp(),
                 cause.kind(),
-                cause.typeId());
+                cause.typeId(),
+                cause.delayMillis());
     }
 
     private static InvalidRequestException createRefusal() {

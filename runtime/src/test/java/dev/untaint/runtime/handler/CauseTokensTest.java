@@ -26,7 +26,8 @@ class CauseTokensTest {
             3,
             1L << 51,
             Cause.Kind.COMPENSABLE,
-            Cause.deriveTypeId("bank", "payout"));
+            Cause.deriveTypeId("bank", "payout"),
+            14 * 86_400_000L);
 
     private final CauseTokens tokens = createTokens("cluster", "key");
 

@@ -348,20 +348,27 @@ public final class Admission {
             call.request = new RequestInfo(id, Ids.NONE, call.request.principal(), call.request.traceId());
             if (call.cause != null) {
                 session.clock.observeTimestamp(call.cause.timestamp());
-                long emitMillis = Ids.getTimeMillis(call.cause.effectId());
-                List<Fork> forks = parts.policy.getPolicy().forks();
-                if (!forks.isEmpty() && forks.getLast().precedesRelease(emitMillis)) {
-                    // The original cluster may have consumed the same message.
-                    call.ancestry = Ancestry.createRoot(id, context.info.service(), call.handler)
-                            .withOriginalMillis(emitMillis);
-                }
             }
             Attempt attempt = call.attempt;
             if (attempt != null) {
                 call.keyedRun = new KeyedRun(attempt.abortedRunId == Ids.NONE ? id : attempt.abortedRunId, id);
             }
+            addOriginalMillis(call);
+        } else if (call.attempt != null && call.isRoot() && call.request.parentId() == Ids.NONE) {
+            addOriginalMillis(call); // A resumed command starts without an ancestry.
         }
         call.epoch = parts.repair.getEpoch();
         return true;
+    }
+
+    /** Marks a client's command that the cluster of a restored backup may have run under another id. */
+    private void addOriginalMillis(Call call) {
+        List<Fork> forks = parts.policy.getPolicy().forks();
+        long abortedRunId = call.attempt == null ? Ids.NONE : call.attempt.abortedRunId;
+        long originalMillis = forks.isEmpty() ? 0 : forks.getLast().findOriginalMillis(call.cause, abortedRunId);
+        if (originalMillis != 0) {
+            call.ancestry = Ancestry.createRoot(call.request.id(), context.info.service(), call.handler)
+                    .withOriginalMillis(originalMillis);
+        }
     }
 }

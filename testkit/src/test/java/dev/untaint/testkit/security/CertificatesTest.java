@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ConfigJson;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,25 @@ class CertificatesTest {
                 }
             }
         }
+    }
+
+    /** A time at the end of the key makes the tokens with the public key valid until then. */
+    @Test
+    void causeKeyHasAStartTimeOnlyIfTheClusterMayHaveRunWithoutTls() throws IOException {
+        ClusterDirectory files = ClusterDirectory.open(directory);
+        Instant now = Instant.now();
+        assertThat(tls.getCauseKeyFile()).content().doesNotContain(".");
+
+        FileUtils.deleteDirectory(tls.getDirectory().toFile());
+        files.issueCertificates(now);
+        assertThat(tls.getCauseKeyFile()).content().doesNotContain(".");
+
+        FileUtils.deleteDirectory(tls.getDirectory().toFile());
+        ConfigJson.write(
+                directory.resolve("spec.json"),
+                ClusterSpec.builder("script").service("s0", 1).build());
+        files.issueCertificates(now);
+        assertThat(tls.getCauseKeyFile()).content().endsWith("." + now.toEpochMilli() + "\n");
     }
 
     @Test

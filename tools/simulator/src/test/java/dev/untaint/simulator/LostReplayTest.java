@@ -167,8 +167,12 @@ class LostReplayTest {
         scenario.restoreAndAcceptLoss(backup);
 
         assertThat(scenario.listDeliveredPayloads()).isEmpty();
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        // The release that each restore needs.
+        administrator.submitAfter(0, new MetadataCommand.ReleaseEffects(Long.MAX_VALUE, false, true));
+        scenario.runFor(1_000);
+        assertThat(scenario.listDeliveredPayloads()).isEmpty();
         if (isReleased) {
-            Administrator administrator = scenario.getSimulation().getAdministrator();
             administrator.submitAfter(0, new MetadataCommand.Cancel(repairId + 1, "test"));
             administrator.submitAfter(0, new MetadataCommand.ReleaseEffects(Long.MAX_VALUE, false));
             scenario.runFor(1_000);

@@ -32,6 +32,8 @@ public final class BackupEndpoints {
     /** With a {@code target}, the backup gets an entry in the audit log. */
     private record Completion(long cutMillis, @Nullable String target) {}
 
+    private record ReleaseRequest(boolean withoutReapply) {}
+
     private final AdminServices services;
     private final LocalReplicas local;
 
@@ -82,6 +84,8 @@ public final class BackupEndpoints {
 
     /** A queued repair may cancel effects, and may wait behind one whose compensators wait for this call. */
     private void releaseEffects(Context context) {
+        boolean withoutReapply =
+                context.bodyAsBytes().length > 0 && Json.readBody(context, ReleaseRequest.class).withoutReapply;
         List<String> queuedIds = local.readCoordinator(Coordinator::listStatuses).stream()
                 .map(RepairStatus::repair)
                 .filter(repair -> repair.state() instanceof Repair.Queued)
@@ -91,8 +95,10 @@ public final class BackupEndpoints {
                 context,
                 "effects.release",
                 "cluster",
-                queuedIds.isEmpty() ? "" : "only compensators",
-                new MetadataCommand.ReleaseEffects(local.getClusterTimeMillis(), !queuedIds.isEmpty()));
-        Json.respond(context, Map.of("awaited_repair_ids", queuedIds));
+                queuedIds.isEmpty() ? (withoutReapply ? "without reapply" : "") : "only compensators",
+                new MetadataCommand.ReleaseEffects(
+                        local.getClusterTimeMillis(), !queuedIds.isEmpty(), !withoutReapply));
+        boolean awaitsReapply = local.readCoordinator(Coordinator::getPolicy).awaitsReapplication();
+        Json.respond(context, Map.of("awaited_repair_ids", queuedIds, "awaits_reapply", awaitsReapply));
     }
 }

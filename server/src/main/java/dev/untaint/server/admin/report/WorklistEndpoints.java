@@ -4,9 +4,12 @@ import dev.untaint.analysis.report.worklist.RowOutcomes;
 import dev.untaint.analysis.report.worklist.Worklist;
 import dev.untaint.analysis.report.worklist.WorklistView;
 import dev.untaint.control.coordinator.AuditEntry;
+import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.repair.Fork;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.SignOff;
 import dev.untaint.server.admin.cache.RepairList;
@@ -30,6 +33,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,8 +52,11 @@ public final class WorklistEndpoints {
     /** A new column goes at the end, since scripts may read them by index. */
     private static final List<String> COLUMNS = List.of(("effect_id request_id service type status payload"
                     + " sign_off/actor sign_off/time sign_off/note later_sign_offs undone_by_repair repeated open"
-                    + " later_status ambiguous digest key new_payload outcome reconciled error due cause_effect_id")
+                    + " later_status ambiguous digest key new_payload outcome reconciled error due cause_effect_id"
+                    + " may_have_other_id")
             .split(" "));
+
+    private static final String OTHER_ID_MEMBER = "may_have_other_id";
 
     private static final int MAX_EFFECT_IDS = 10_000;
     private static final int MAX_NOTE_LENGTH = 1_000;
@@ -164,12 +171,12 @@ public final class WorklistEndpoints {
         if (Lists.isPaged(context)) {
             Json.respond(
                     context,
-                    section.convertResponse(
-                            section.readPage(view, context.queryParam("cursor"), Lists.getLimit(context), filter)));
+                    section.convertResponse(markOtherIds(
+                            section.readPage(view, context.queryParam("cursor"), Lists.getLimit(context), filter))));
         } else {
             RowJson.setGapHeaders(context, section.gaps());
             Lists.respond(context, RowJson.addGapColumn(COLUMNS, section.gaps()), (cursor, limit) -> {
-                Lists.Page page = section.readPage(view, cursor, limit, filter);
+                Lists.Page page = markOtherIds(section.readPage(view, cursor, limit, filter));
                 if (!section.gaps().isEmpty()) {
                     page.items().forEach(RowJson::markIncomplete);
                 }
@@ -263,15 +270,43 @@ public final class WorklistEndpoints {
                 "repair " + Parameters.getRepairId(context),
                 note + ": " + (scope.isEmpty() ? "all" : scope),
                 new MetadataCommand.Barrier());
-        long releasedCount = releases.releaseRows(row -> ids.isEmpty()
-                ? request.releases(WorklistSection.getCategory(row))
-                : ids.contains(WorklistSection.getEffectId(row)));
+        Predicate<JsonNode> mayHaveOtherId = createOtherIdCheck();
+        Set<Long> skippedIds = new HashSet<>();
+        long releasedCount = releases.releaseRows(row -> {
+            if (!ids.isEmpty()) {
+                return ids.contains(WorklistSection.getEffectId(row));
+            }
+            boolean isChosen = request.releases(WorklistSection.getCategory(row));
+            if (isChosen && mayHaveOtherId.test(row)) {
+                skippedIds.add(WorklistSection.getEffectId(row));
+                return false;
+            }
+            return isChosen;
+        });
         if (releasedCount < ids.size()) {
             throw ApiException.createConflict("only " + releasedCount + " of the " + ids.size() + " rows are released;"
                     + " the others have a running attempt, or are changed effects with a compensator or a reconciler,"
                     + " or an earlier release has listed them, or has paired them with an executed effect");
         }
-        Json.respond(context, Map.of("released", releasedCount));
+        Json.respond(context, Map.of("released", releasedCount, "skipped", skippedIds.size()));
+    }
+
+    /**
+     * Matches the rows with an unknown outcome whose id only a restored cluster has. The original may have executed
+     * such an effect under another id, so a second attempt under this one is not safe.
+     */
+    private Predicate<JsonNode> createOtherIdCheck() {
+        List<Fork> forks = local.readCoordinator(Coordinator::getPolicy).forks();
+        return row -> !forks.isEmpty()
+                && row.path(RowJson.OUTCOME_MEMBER).asString("").equals(Json.formatConstant(EffectStatus.UNKNOWN))
+                && !forks.getFirst().isInBackup(WorklistSection.getEffectId(row));
+    }
+
+    private Lists.Page markOtherIds(Lists.Page page) {
+        page.items().stream()
+                .filter(createOtherIdCheck())
+                .forEach(row -> ((ObjectNode) row).put(OTHER_ID_MEMBER, true));
+        return page;
     }
 
     private HeldReleases createReleases(Context context, WorklistSection section, WorklistView view) {
