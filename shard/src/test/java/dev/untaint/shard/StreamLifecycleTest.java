@@ -85,8 +85,9 @@ class StreamLifecycleTest extends ShardFixture {
         settle();
         assertThat(getOutcome(lost)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
         assertValue("k", 1);
+        var next = submit("k", "increment");
         advance(RESERVATION_MILLIS);
-        assertThat(getResponse(submit("k", "increment")).requestId())
+        assertThat(getResponse(next).requestId())
                 .isGreaterThan(getResponse(lost).requestId())
                 .isGreaterThan(firstId);
     }
@@ -157,8 +158,11 @@ class StreamLifecycleTest extends ShardFixture {
         });
         assertThatThrownBy(() -> submit("k", "defective")).hasMessage("injected failure");
 
+        advance(100);
+        assertValue("k", 1);
+        var next = submit("k", "increment");
         advance(RESERVATION_MILLIS);
-        assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
+        assertThat(getOutcome(next)).isEqualTo(Outcome.OK);
         assertValue("k", 2);
     }
 

@@ -7,8 +7,8 @@ import dev.untaint.model.record.StreamRecord;
  * Creates the {@link Timestamps} of a shard. Owner thread only.
  *
  * <p>A record reserves a range of times before the first step that uses it. So a later owner of the stream, or of some
- * of its keys, continues after every durable step, and no step waits for a reservation. That owner's commands wait until
- * the cluster time has reached the range's end. Otherwise its timestamps would be ahead of all other shards', and
+ * of its keys, continues after every durable step, and no step waits for a reservation. That owner's commands wait
+ * until the cluster time has reached the range's end. Otherwise its timestamps would be ahead of all other shards', and
  * a replay would order the new calls of later requests before its acknowledged writes.
  */
 public final class HybridClock {
