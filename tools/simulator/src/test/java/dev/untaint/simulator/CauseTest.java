@@ -18,6 +18,7 @@ import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Deployment;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
@@ -25,6 +26,7 @@ import dev.untaint.simulator.workload.Release;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +113,26 @@ class CauseTest {
         scenario.runRepair(RepairKind.REPLAY, FORGER);
 
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(0));
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void consequenceOfARepeatedEmitStopsForItsUnreproducedCallee() {
+        var emit = new Instruction.Emit(EffectType.PAYOUT, 0, "fixed");
+        scenario.runCommand(USER, A, emit, emit);
+        scenario.runFor(EFFECT_MILLIS);
+        // The query adds its revision to this value.
+        scenario.runCommand(FORGER, A, set(5));
+        scenario.waitForOutcome(startConsequence(causes.getFirst(), call(Program.createQuery(A, GET)), add(7)));
+        var version = new Deployment.Version(0, Map.of("command", 0, "query", 10), List.of());
+        scenario.getSimulation().getDeployment().deployVersion(scenario.getCluster(), version);
+        scenario.waitUntilServing(A);
+        scenario.waitUntilServing(B);
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
         scenario.assertPromisesHold();
     }
 
@@ -380,12 +402,16 @@ class CauseTest {
     }
 
     private ClientRequest startConsequence(Cause cause) {
+        return startConsequence(cause, add(7));
+    }
+
+    private ClientRequest startConsequence(Cause cause, Instruction... instructions) {
         return scenario.getSimulation()
                 .getClients()
                 .submit(
                         scenario.getShard(B).getNewestInstance(),
                         "consumer",
-                        Program.createCommand(B, add(7)),
+                        Program.createCommand(B, instructions),
                         null,
                         cause);
     }

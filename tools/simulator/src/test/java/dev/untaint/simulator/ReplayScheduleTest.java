@@ -174,6 +174,28 @@ class ReplayScheduleTest {
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(calleeCrashes ? 80 : 160));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestStopsIfACrashLosesTheRecordOfACalleeThatOnlyReadsTheTime(boolean passesRate) {
+        var appends = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.Append append
+                && append.recordCount() > 0
+                && envelope.sender() == scenario.getShard(B).getInfo().id());
+        // The reply does not depend on the time, so a run without the record repeats it.
+        var reset = new Instruction.Load(0);
+        var readTime = call(createCommand(B, new Instruction.ReadInput(Instruction.ReadInput.Source.NOW), reset));
+        ClientRequest request = scenario.startCommand(USER, A, GET, add(1), passesRate ? GET : reset, readTime, GET);
+        scenario.runFor(200);
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(100));
+        scenario.getShard(B).getProcess().crash();
+        appends.discard();
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(80));
+    }
+
     @Test
     void planHoldsNoCommandAndChangesNothing() {
         List<StreamMessage.ShardDirective> directives = recordDirectives();

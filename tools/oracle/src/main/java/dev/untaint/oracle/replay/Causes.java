@@ -1,6 +1,7 @@
 package dev.untaint.oracle.replay;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,9 +56,10 @@ final class Causes {
 
         /**
          * Returns whether the request stops before its first step. Where it only may, the claim decides, but not before
-         * the pass that it names.
+         * the pass that it names. A reported cause that holds only for one call of {@code run} claims no revocation.
          */
-        boolean stopsRequest(long requestId, RepairClaim claim, RemovedRequests removed) {
+        boolean stopsRequest(RequestRun run, RepairClaim claim, RemovedRequests removed) {
+            long requestId = run.request.id();
             EffectName name = causesByRequest.get(requestId);
             if (name == null || lacksEmit(name)) {
                 return name != null
@@ -68,6 +70,8 @@ final class Causes {
                     && stop != null
                     && !RERUN_CAUSES.containsAll(stop.causes())
                     && mayRevoke(name, claim.application())
+                    && (stop.causes().contains(StopCause.CAUSE_CHANGED)
+                            || !Collections.disjoint(stop.causes(), run.listStopCauses()))
                     && claim.stops().entrySet().stream()
                             .allMatch(other ->
                                     other.getValue().pass() >= stop.pass() || removed.hasJoined(other.getKey()));

@@ -88,7 +88,7 @@ final class HandlerRun implements AutoCloseable {
                     || !listOutputs(result.actions()).equals(listOutputs(step.actions()))
                     || (!trace.hasRecord
                             && trace.original == trace
-                            && !result.actions().isEmpty())) {
+                            && (!result.actions().isEmpty() || result.readsTime()))) {
                 return false;
             }
             boolean hasTimestamp = !step.actions().isEmpty()

@@ -438,7 +438,7 @@ final class Pass {
         if (request.isChild()) {
             sentIds.add(request.id());
         }
-        if (!removed.contains(request) && causeEmits.stopsRequest(request.id(), setup.claim, removed)) {
+        if (!removed.contains(request) && causeEmits.stopsRequest(root.run, setup.claim, removed)) {
             Set<StopCause> causes = root.run.listStopCauses();
             causes.add(StopCause.CAUSE_CHANGED);
             stopRequest(request.id(), causes);
