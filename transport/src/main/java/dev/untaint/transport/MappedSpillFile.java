@@ -22,16 +22,26 @@ public final class MappedSpillFile implements SpillFile {
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10).asReadOnlyBuffer();
 
     private final Path directory;
+    private final long minFreeBytes;
     private @Nullable FileChannel channel;
     private long fileBytes;
 
     public MappedSpillFile(Path directory) {
+        this(directory, 0);
+    }
+
+    /** An allocation fails if it would leave less than {@code minFreeBytes} on the disk. */
+    public MappedSpillFile(Path directory, long minFreeBytes) {
         this.directory = directory;
+        this.minFreeBytes = minFreeBytes;
     }
 
     @Override
     public synchronized ByteBuffer allocate(int byteCount) {
         try {
+            if (minFreeBytes > 0 && directory.toFile().getUsableSpace() - byteCount < minFreeBytes) {
+                throw new IOException("its disk must keep " + (minFreeBytes >> 20) + " MiB free");
+            }
             if (channel == null) {
                 channel = FileChannel.open(
                         Files.createTempFile(directory, "spill-", ".tmp"),

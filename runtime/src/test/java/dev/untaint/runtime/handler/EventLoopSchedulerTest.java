@@ -2,10 +2,12 @@ package dev.untaint.runtime.handler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,47 @@ class EventLoopSchedulerTest {
             }
         } finally {
             isComputing.set(false);
+        }
+    }
+
+    @Test
+    void subtaskRunsWhileAnotherEffectKeepsOneCarrierPerProcessor() throws InterruptedException {
+        assertSubtaskRuns(Runtime.getRuntime().availableProcessors() + 2, Duration.ofSeconds(20));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the subtask has run")
+    void subtaskRunsWhileAnotherEffectKeepsAnyNumberOfCarriers() throws InterruptedException {
+        assertSubtaskRuns(Runtime.getRuntime().availableProcessors() + 20, Duration.ofSeconds(1));
+    }
+
+    private void assertSubtaskRuns(int blockedCount, Duration timeout) throws InterruptedException {
+        var permits = new Semaphore(0);
+        var hasRun = new CountDownLatch(1);
+        var started = new Semaphore(0);
+        Runnable computation = () -> {
+            started.release();
+            while (!permits.tryAcquire()) {
+                Thread.onSpinWait();
+            }
+        };
+        scheduler.addEffectCarriers(2);
+        try {
+            assertRuns(scheduler.createEffectThread(() -> {
+                for (int index = 0; index < blockedCount; index++) {
+                    Thread.startVirtualThread(computation);
+                }
+            }));
+            int busyCount = Math.min(blockedCount, Runtime.getRuntime().availableProcessors() + 3);
+            assertThat(started.tryAcquire(busyCount, 20, TimeUnit.SECONDS)).isTrue();
+
+            assertRuns(scheduler.createEffectThread(() -> Thread.startVirtualThread(hasRun::countDown)));
+
+            assertThat(hasRun.await(timeout.toMillis(), TimeUnit.MILLISECONDS))
+                    .as("the subtask has run")
+                    .isTrue();
+        } finally {
+            permits.release(blockedCount);
         }
     }
 

@@ -66,6 +66,9 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     /** For the log's caches, and for what each tracer adds in one phase before it checks the budget. */
     private static final long RESERVED_HEAP_BYTES = 512 << 20;
 
+    /** Above the free space at which a log replica stops, so that a repair is refused first. */
+    private static final long SPILL_MIN_FREE_BYTES = 128 << 20;
+
     private static final long CHECK_INTERVAL_MILLIS = 500;
     private static final long METADATA_CHECKPOINT_BYTES = 1 << 20;
 
@@ -509,7 +512,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                         heapBytes - RESERVED_HEAP_BYTES,
                         heapBytes / 100 * MIN_TRACER_HEAP_PERCENT,
                         heapBytes / 100 * TRACER_HEAP_PERCENT),
-                () -> new MappedSpillFile(spillDirectory),
+                () -> new MappedSpillFile(spillDirectory, SPILL_MIN_FREE_BYTES),
                 Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                         .getVMOption("G1HeapRegionSize")
                         .getValue()));
