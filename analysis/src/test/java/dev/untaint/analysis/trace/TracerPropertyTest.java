@@ -9,8 +9,10 @@ import dev.untaint.model.record.StoredRecord;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem;
+import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.environment.Background;
@@ -109,8 +111,8 @@ class TracerPropertyTest {
         for (int repairCount = 1 + random.nextInt(seed % 4 == 0 ? 6 : 3); repairCount > 0; repairCount--) {
             MemoryBudget budget = new MemoryBudget(4L << 40, new TestDisk(Long.MAX_VALUE)::createFile);
             budget.createReservation().resize(seed % 3 == 0 ? 3L << 40 : 0); // Then all pages are spilled.
-            TestRun run =
-                    TestRun.createLimited(cluster, workload.drawSelector(), background, 0, Long.MAX_VALUE, budget);
+            Selector selector = workload.drawSelector();
+            TestRun run = TestRun.createLimited(cluster, selector, background, 0, Long.MAX_VALUE, budget);
             run.dropsCaches = seed % 5 == 0;
             run.evictsEvents = seed % 2 == 1;
             for (int call = random.nextInt(40); call > 0; call--) {
@@ -118,7 +120,7 @@ class TracerPropertyTest {
                 workload.runSteps(random.nextInt(stepCount / 40 + 2));
             }
             run.runRound();
-            assertConsistent(cluster, run);
+            assertConsistent(cluster, run, selector);
             assertSameFeeds(cluster, run, run.createFrozen(background).settle());
             assertPreviewMatchesFeeds(cluster, run);
             cluster.commit(run);
@@ -134,7 +136,28 @@ class TracerPropertyTest {
         return results;
     }
 
-    private static void assertConsistent(TestCluster cluster, TestRun run) {
+    /** Counts the children that {@code group} has sent, and that the time range marks without their senders. */
+    private static List<Finding> countMarkedChildren(
+            TestCluster cluster, TestRun.Group group, MemberBatch members, Selector selector) {
+        List<Finding> findings = new ArrayList<>();
+        for (StoredRecord stored : cluster.records) {
+            if (group.shardIds.contains(stored.shardId())
+                    && stored.record() instanceof StreamRecord.Step step
+                    && members.indexOf(step.request().id()) < 0) {
+                for (Op op : step.ops()) {
+                    if (op instanceof Op.Send send
+                            && members.indexOf(send.childId()) >= 0
+                            && selector.marksChildByRange(step.request().createChild(send.childId()))) {
+                        findings.add(
+                                new Finding(Finding.Kind.MARKED_CHILDREN, send.service() + "/" + send.handler(), 1));
+                    }
+                }
+            }
+        }
+        return Finding.sumCounts(findings.stream());
+    }
+
+    private static void assertConsistent(TestCluster cluster, TestRun run, Selector selector) {
         MemberBatch members = run.getMembers(0);
         assertThat(Arrays.stream(members.causes())
                         .allMatch(cause -> cause == MemberBatch.MARKED || members.indexOf(cause) >= 0))
@@ -154,7 +177,9 @@ class TracerPropertyTest {
                                     .sum(),
                             feeds.stream()
                                     .mapToLong(feed -> feed.effects.size())
-                                    .sum()));
+                                    .sum(),
+                            null,
+                            countMarkedChildren(cluster, group, members, selector)));
             assertThat(group.output.shardsWithWork())
                     .isEqualTo(group.shardIds.stream()
                             .filter(id -> !run.getFeed(id).effects.isEmpty()

@@ -116,7 +116,10 @@ class TracerTest {
             TestRun run =
                     TestRun.create(cluster, selector, TestBackground.SEQUENTIAL).runRound();
             assertThat(run.getMemberIds()).containsExactly(childId);
-            assertThat(run.getOutput().counts()).isEqualTo(new TraceCounts(1, 1, 0, 0));
+            List<Finding> findings = selector.requestIds() == null
+                    ? List.of(new Finding(Finding.Kind.MARKED_CHILDREN, "service0/handler", 1))
+                    : List.of();
+            assertThat(run.getOutput().counts()).isEqualTo(new TraceCounts(1, 1, 0, 0, null, findings));
         }
     }
 
