@@ -32,8 +32,11 @@ public record ChangeSource(History history, Topology topology, long basePosition
         long position = cursor.position() == ChangeCursor.UNKNOWN ? endPosition : cursor.position();
         if (position < basePosition
                 || position > endPosition
-                || (cursor.lossMillis() != ChangeCursor.UNKNOWN && cursor.lossMillis() != lossMillis)
-                || !(history.fetchRecords(shardId, position, maxBytes) instanceof StreamPage.Records page)) {
+                || (cursor.lossMillis() != ChangeCursor.UNKNOWN && cursor.lossMillis() != lossMillis)) {
+            return null;
+        }
+        StreamPage.Records page = history.fetchRecords(shardId, position, maxBytes);
+        if (page == null) {
             return null;
         }
         List<Change> changes = new ArrayList<>();
