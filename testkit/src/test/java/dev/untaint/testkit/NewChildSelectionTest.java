@@ -15,6 +15,7 @@ import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,9 @@ class NewChildSelectionTest {
             assertThat(listColumn(admin.getList(secondPath + "/replayed?handler=reward"), "principal"))
                     .containsExactlyInAnyOrder("ada", "bob");
 
+            assertThat(listPagedPrincipals(admin, "/v1/requests?handler=reward&limit=1"))
+                    .containsExactlyInAnyOrder("ada", "bob", "cy");
+
             JsonNode added =
                     admin.getList("/v1/requests?principal=bob&handler=reward").getFirst();
             String addedId = added.required("request_id").stringValue();
@@ -138,6 +142,17 @@ class NewChildSelectionTest {
             assertThat(listColumn(admin.getList(path + "/requests"), "principal"))
                     .containsOnly("ada");
             assertThat(admin.getList(path + "/undone")).isEmpty();
+        }
+    }
+
+    private static List<String> listPagedPrincipals(AdminClient admin, String path) throws InterruptedException {
+        List<String> principals = new ArrayList<>();
+        for (JsonNode page = admin.get(path); ; ) {
+            principals.addAll(listColumn(page.required("items").valueStream().toList(), "principal"));
+            if (!page.hasNonNull("next_cursor")) {
+                return principals;
+            }
+            page = admin.get(path + "&cursor=" + page.required("next_cursor").stringValue());
         }
     }
 

@@ -44,6 +44,13 @@ public final class Parameters {
         return Long.parseLong(text);
     }
 
+    /** Parses the cursor of a request search, which may be any {@code long} that is not negative. */
+    public static long parseSearchCursor(String text) {
+        return text.matches("\\d{19}") && text.compareTo(Long.toString(Long.MAX_VALUE)) <= 0
+                ? Long.parseLong(text)
+                : parseCount("cursor", text);
+    }
+
     public static long getRepairId(Context context) {
         try {
             return Long.parseLong(context.pathParam("id"));

@@ -110,7 +110,7 @@ public final class SearchEndpoints {
     }
 
     private void searchGroup(Context context) {
-        long offset = Parameters.parseCount("cursor", Parameters.require(context, "cursor"));
+        long offset = Parameters.parseSearchCursor(Parameters.require(context, "cursor"));
         int limit = Lists.getLimit(context);
         RequestSearch search = new RequestSearch(
                 parseSelector(context),
