@@ -10,11 +10,13 @@ import dev.untaint.api.ExternalService;
 import dev.untaint.api.Field;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
+import dev.untaint.api.UntaintException;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.CallResponse;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
@@ -40,6 +42,7 @@ class ExternalCallTest {
     private static final CommandRef<Long, Void> SET_QUANTITY = CommandRef.of("shop", "set_quantity", Long.class);
     private static final CommandRef<Void, Void> SELL = CommandRef.of("shop", "sell", Void.class);
     private static final CommandRef<Void, Void> SEND_SALE = CommandRef.of("shop", "send_sale", Void.class);
+    private static final CommandRef<Void, Void> SELL_WITH_RETRY = CommandRef.of("shop", "sell_with_retry", Void.class);
     private static final QueryRef<Long, Long> QUOTE = QueryRef.of("shop", "quote", Long.class, Long.class);
     private static final QueryRef<Void, Long> GET_TAX = QueryRef.of("shop", "get_tax", Long.class);
 
@@ -65,6 +68,18 @@ class ExternalCallTest {
                                             TAX,
                                             quantity
                                                     * context.call(QUOTE, "quotes", context.getOrDefault(PRICE, 100L)));
+                                },
+                                PUBLIC,
+                                RESUBMITTABLE)
+                        .voidCommand(
+                                SELL_WITH_RETRY,
+                                (context, _) -> {
+                                    long quantity = context.getOrDefault(QUANTITY, 1L);
+                                    try {
+                                        context.add(TAX, quantity * context.callExternal(taxes, new TaxRequest(100)));
+                                    } catch (UntaintException _) {
+                                        context.add(TAX, quantity * context.callExternal(taxes, new TaxRequest(100)));
+                                    }
                                 },
                                 PUBLIC,
                                 RESUBMITTABLE)
@@ -153,6 +168,23 @@ class ExternalCallTest {
                 .isEmpty();
         assertThat(getTax("key")).isEqualTo(10);
         assertThat(requestCount).hasValue(3);
+    }
+
+    @Test
+    @ExpectedFailure(message = "stop reasons")
+    void replayStopsAHandlerThatRepeatedAFailedCall() throws InterruptedException {
+        faults.add(() -> {
+            throw new ConnectException("refused");
+        });
+        cluster.call("mallory", SET_QUANTITY, "key", 50L);
+        cluster.call("ada", SELL_WITH_RETRY, "key", null);
+
+        RepairStatus replay = cluster.repair(RepairRequest.replay(Selector.ofPrincipal("mallory")));
+
+        assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(replay.getId()) + "/stopped").stream()
+                        .map(row -> row.path("reason").asString()))
+                .as("stop reasons")
+                .containsExactly("call_interrupted");
     }
 
     @Test

@@ -120,7 +120,11 @@ final class RequestLoader {
 
     /** Finds the marked ones among the new children of earlier replays. The outboxes must be delivered next. */
     void loadNewChildren(Consumer<EngineMessage.Broadcast> broadcast) {
-        context.newChildren.load(records).forEach(child -> markRelease(child, broadcast));
+        for (RequestInfo child : context.newChildren.load(records)) {
+            if (markRelease(child, broadcast)) {
+                markedSearch.addReleasedChild(child.id());
+            }
+        }
         Partition partition = partitions.all.getFirst();
         for (NewChildIndex.Entry entry : context.newChildren.getEntries()) {
             long id = entry.request().id();
@@ -140,10 +144,13 @@ final class RequestLoader {
         partition.routeOutbox();
     }
 
-    private void markRelease(RequestInfo child, Consumer<EngineMessage.Broadcast> broadcast) {
-        if (marks && context.job.trace().marks(child)) {
+    /** Returns whether the selector marks {@code child}. */
+    private boolean markRelease(RequestInfo child, Consumer<EngineMessage.Broadcast> broadcast) {
+        boolean isMarked = marks && context.job.trace().marks(child);
+        if (isMarked) {
             broadcast.accept(new EngineMessage.Join(child.id(), Removal.MARKED));
         }
+        return isMarked;
     }
 
     /** Returns a timestamp that no step of the next candidate precedes, or {@link Long#MAX_VALUE}. */

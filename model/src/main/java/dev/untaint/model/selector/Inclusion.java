@@ -16,6 +16,8 @@ public record Inclusion(long[] requestIds, List<TraceId> traceIds, long toMillis
     /** A trace is included from {@code fromMillis} on. */
     boolean matches(RequestInfo request, long fromMillis) {
         return namesId(request.id())
+                || namesId(request.getHeldId())
+                || namesId(request.getSentId())
                 || request.listReplacedIds().stream().anyMatch(this::namesId)
                 || matchesTrace(request, fromMillis);
     }

@@ -242,8 +242,12 @@ public record Selector(
         return !Ids.isDerived(requestId) && matchesId(requestId, Ids.getTimeMillis(requestId), fromMillis);
     }
 
+    /** A released child also has the ids under which it was sent and held, which the reports show. */
     private boolean matchesOwnId(RequestInfo request) {
-        return matchesId(request.id(), request.getTimeMillis(), fromMillis);
+        long timeMillis = request.getTimeMillis();
+        return matchesId(request.id(), timeMillis, fromMillis)
+                || matchesId(request.getHeldId(), timeMillis, fromMillis)
+                || matchesId(request.getSentId(), timeMillis, fromMillis);
     }
 
     private boolean matchesId(long requestId, long timeMillis, long startMillis) {

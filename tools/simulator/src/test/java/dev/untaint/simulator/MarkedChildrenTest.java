@@ -13,6 +13,7 @@ import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.member.MarkedChildList;
 import dev.untaint.control.coordinator.Repair;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
@@ -21,6 +22,7 @@ import dev.untaint.model.selector.FoundRequest;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.invariant.SimulatedReports;
+import dev.untaint.simulator.replay.SentChild;
 import dev.untaint.simulator.workload.Instruction;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +93,26 @@ class MarkedChildrenTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, LATE_MILLIS})
+    void resubmitOfTheSenderNeedsAConfirmationForItsMarkedChild(long creditDelayMillis) throws Exception {
+        long rootId = scenario.runCommand(
+                        USER, A, sendChild(A, TIMER_MILLIS, Scenario.GET, sendChild(B, creditDelayMillis, add(1_000))))
+                .getResponse()
+                .requestId();
+        scenario.runFor(TIMER_MILLIS * 2 / 3);
+        scenario.runCommand(USER, A, set(1));
+        scenario.runFor(TIMER_MILLIS);
+        long removalId = repairFrom(RepairKind.REMOVE, getTheftMillis(rootId));
+        assertThat(listConfirmedChildren(removalId)).isEmpty();
+
+        assertThat(listConfirmedChildren(scenario.runRepair(RepairKind.RESUBMIT, removalId)))
+                .map(child -> child.ancestry().findRootId())
+                .containsExactly(rootId);
+        assertThat(listConfirmedChildren(scenario.runRepair(RepairKind.REVERT, removalId)))
+                .isEmpty();
+    }
+
     @Test
     void releaseWithinTheRangeMarksNoEarlierChild() throws Exception {
         scenario.runCommand(FORGER, A, set(-1));
@@ -106,6 +128,46 @@ class MarkedChildrenTest {
 
         scenario.runFor(LATE_MILLIS);
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1_000));
+    }
+
+    @Test
+    @ExpectedFailure(message = "root of the new child")
+    void childThatAnEarlierReplayAddedIsListedByItsRoot() throws Exception {
+        scenario.runCommand(FORGER, A, set(-1));
+        long rootId = setTimer(GUARD, sendChild(B, 0, add(1_000)));
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        List<FoundRequest> children = listConfirmedChildren(repairFrom(RepairKind.REMOVE, getTheftMillis(rootId)));
+
+        assertThat(children.getFirst().ancestry().findRootId())
+                .as("root of the new child")
+                .isEqualTo(rootId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REMOVE, 0", "REMOVE, 30000", "REPLAY, 0", "REPLAY, 30000"})
+    void heldIdMarksAPendingOrFinishedRelease(RepairKind kind, long waitMillis) {
+        scenario.runCommand(FORGER, A, set(-1));
+        scenario.runCommand(USER, B, set(1));
+        scenario.runCommand(USER, A, GUARD, sendChild(B, LATE_MILLIS, add(1_000)));
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        scenario.releaseHeldWork();
+        scenario.runFor(waitMillis);
+        long[] heldIds = {
+            SentChild.listAll(scenario.getCluster().getDurableState())
+                    .getLast()
+                    .request()
+                    .getHeldId()
+        };
+
+        long repairId = scenario.runRepair(kind, nowMillis -> new Selector(null, 0, nowMillis, heldIds, null), 0);
+        scenario.runFor(LATE_MILLIS);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        scenario.releaseHeldWork();
+        scenario.runFor(LATE_MILLIS);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1_001));
     }
 
     /** {@code ConfirmationCheck} compares the count with the senders that the oracle keeps. */

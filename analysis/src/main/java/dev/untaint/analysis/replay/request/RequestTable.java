@@ -149,8 +149,13 @@ public final class RequestTable {
     /** Returns whether a selector removes the child although its sender is kept, unless that was so before. */
     public boolean isNewlySelectedAlone(long childId, long senderId) {
         Removal removal = findRemoval(childId);
-        return removal != null
-                && MemberBatch.isSelected(removal.cause())
+        EngineMessage.Sent sent = findSent(childId);
+        boolean isSelected = removal != null
+                ? MemberBatch.isSelected(removal.cause())
+                : isExcludedEarlier(childId)
+                        && MemberBatch.isSelected(context.earlier.findCause(childId))
+                        && (sent == null || sent.status() != ChildStatus.UNSENT);
+        return isSelected
                 && !isRemoved(senderId)
                 && (!MemberBatch.isSelected(context.earlier.findCause(childId)) || context.earlier.isRemoved(senderId));
     }

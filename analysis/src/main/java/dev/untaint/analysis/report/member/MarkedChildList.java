@@ -12,7 +12,9 @@ import dev.untaint.analysis.selection.GroupHistory;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.selector.FoundRequest;
 import dev.untaint.model.selector.Selector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -27,21 +29,55 @@ public final class MarkedChildList {
                 .toList();
         var history = new GroupHistory(source.history(), source.topology(), closures, 0);
         RowBlockWriter writer = output.createWriter();
-        for (MemberBatch batch : source.closure().batches()) {
+        Consumer<FoundRequest> addIfSenderIsKept = found -> {
+            if (!source.isRemoved(found.request().parentId())) {
+                writer.addRequest(
+                        RowBlock.Category.of(RowBlock.Kind.PLAIN), found.getId(), new ReportRow.MarkedChild(found));
+            }
+        };
+        forEachSelectedChild(history, source.closure(), addIfSenderIsKept);
+        // A child that stays removed is no member of the repair that restores its sender.
+        for (Closure earlier : hasKeptMember(source.closure()) ? source.earlierClosures() : List.<Closure>of()) {
+            forEachSelectedChild(history, earlier, found -> {
+                Closure removal = Closure.findRemoval(closures, found.getId());
+                if (removal != null
+                        && removal.epoch() == earlier.epoch()
+                        && Closure.findRemoval(
+                                        source.earlierClosures(),
+                                        found.request().parentId())
+                                != null
+                        && closures.stream()
+                                .anyMatch(closure -> closure.selector().marksChildByRange(found.request()))) {
+                    addIfSenderIsKept.accept(found);
+                }
+            });
+        }
+        writer.flush();
+    }
+
+    private static boolean hasKeptMember(Closure closure) {
+        return closure.batches().stream()
+                .anyMatch(batch -> batch.filter(index -> MemberBatch.isKept(batch.getCause(index)))
+                                .ids()
+                                .length
+                        > 0);
+    }
+
+    private static void forEachSelectedChild(GroupHistory history, Closure closure, Consumer<FoundRequest> action) {
+        for (MemberBatch batch : closure.batches()) {
             long[] ids = batch.filter(index -> MemberBatch.isSelected(batch.getCause(index)))
                     .ids();
             if (ids.length == 0) {
                 continue;
             }
             history.forEachMatch(new Selector(null, 0, Long.MAX_VALUE, ids, null), (found, _) -> {
-                long senderId = found.request().parentId();
-                if (found.rootCall() != null && senderId != Ids.NONE && !source.isRemoved(senderId)) {
-                    writer.addRequest(
-                            RowBlock.Category.of(RowBlock.Kind.PLAIN), found.getId(), new ReportRow.MarkedChild(found));
+                if (found.rootCall() != null
+                        && found.request().parentId() != Ids.NONE
+                        && Arrays.binarySearch(ids, found.getId()) >= 0) {
+                    action.accept(found);
                 }
             });
         }
-        writer.flush();
     }
 
     /** Passes one line for each child in {@code blocks}, the parts of all groups, to {@code sink}. */

@@ -198,6 +198,13 @@ public final class MarkedSearch {
         return isMarked;
     }
 
+    /** Also searches the steps of a released child, which the selector may name only by the id of its hold. */
+    public void addReleasedChild(long requestId) {
+        if (searchesByRequest) {
+            addRequestTerms(new long[] {requestId}, 0);
+        }
+    }
+
     /** Adds the requests that {@link #checkStep} has noted to the closure. */
     public void addMembers() {
         context.members.addFound(marked);

@@ -84,8 +84,9 @@ record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
         SentChild.listAll(run.getDurableState())
                 .forEach(child -> children.put(child.request().id(), child.request()));
         List<RequestInfo> selected = children.values().stream()
-                .filter(child -> MemberBatch.isSelected(closure.findCause(child.id()))
-                        && !run.model().isRemoved(child.parentId(), closure.epoch()))
+                .filter(child ->
+                        (MemberBatch.isSelected(closure.findCause(child.id())) || isLeftByRestoredSender(child))
+                                && !run.model().isRemoved(child.parentId(), closure.epoch()))
                 .toList();
         Selector selector = closure.selector();
         boolean hasRange = selector.fromMillis() > selector.defaultFromMillis() && selector.requestIds() == null;
@@ -97,6 +98,14 @@ record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
             report.accept(
                     " counts " + count + " marked children of kept senders, expected " + minCount + " of " + selected);
         }
+    }
+
+    /** Returns whether {@code child} stays removed, and its sender was removed before this repair. */
+    private boolean isLeftByRestoredSender(RequestInfo child) {
+        Closure closure = epoch.closure();
+        return closure.findCause(child.id()) == Closure.NO_CAUSE
+                && run.model().isRemoved(child.id(), closure.epoch())
+                && run.model().isRemoved(child.parentId(), closure.epoch() - 1);
     }
 
     private void checkTypes(TraceCounts counts, Consumer<String> report) {
