@@ -77,8 +77,9 @@ public final class Simulation {
                         heapShortage));
         cluster.getDurableState().addListener(calls::onDurable);
         cluster.getDurableState()
-                .addListener(durable ->
-                        deployment.onDurable(durable, cluster.getDurableState().getTopology()));
+                .addListener(durable -> deployment.onDurable(
+                        durable,
+                        cluster.getDurableState().getTopology(durable.shard().group())));
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
         responder = new Responder(cluster, administrator);

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
@@ -85,6 +86,22 @@ class ContainmentScopeTest {
         containForger(fromMillis + shiftMillis);
 
         assertThat(isEffectExecuted(GET)).isFalse();
+    }
+
+    @Test
+    void newChildThatWasSentBeforeTheStartTaintsNothing() {
+        scenario.runCommand(USER, B, set(1));
+        scenario.runCommand("intruder", B, set(0));
+        scenario.runCommand(FORGER, B, createAtLeast(1), sendChild(A, 0, set(7)));
+        scenario.runRepair(RepairKind.REPLAY, "intruder");
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(7));
+        scenario.runFor(100);
+        containForger(Ids.getTimeMillis(
+                scenario.runCommand(USER, B, GET).getResponse().requestId()));
+
+        assertThat(isEffectExecuted(GET)).isTrue();
+        responder.liftContainment(FORGER);
+        scenario.assertPromisesHold();
     }
 
     /** The field is 99 before the two writes of the contained principal. */

@@ -24,6 +24,7 @@ import dev.untaint.model.selector.Selector;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.RunPhase;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.ClusterOptions;
@@ -31,12 +32,14 @@ import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Deployment;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -282,6 +285,32 @@ class ReplayScheduleTest {
 
         assertBalanceWhenDone(198);
         assertThat(scenario.readField(moving)).isEqualTo(new Value.Int(99));
+    }
+
+    @Test
+    void versionThatASplitShardRecordsBeforeTheMetadataHasTheSplitCountsForItsKeys() {
+        var state = scenario.getCluster().getDurableState();
+        var reports = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.GroupReport
+                && state.getTopology(0).getVersion() > 0);
+        ShardNode node = scenario.getCluster().startShard(A.service(), 0);
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(0, new MetadataCommand.ChangeLayout(getTopology().createSplit(0, node.getInfo())));
+        reports.waitForMessage();
+        Deployment deployment = scenario.getSimulation().getDeployment();
+        deployment.deployVersion(
+                scenario.getCluster(), new Deployment.Version(0, Map.of("command", 0, "query", 0), List.of(0)));
+        scenario.waitUntil(
+                "the new shard records v1",
+                () -> state.getRecords().stream()
+                        .anyMatch(durable ->
+                                durable.shard().id() == node.getInfo().id()
+                                        && durable.record() instanceof StreamRecord.CodeStarted started
+                                        && started.version().equals("v1")));
+
+        assertThat(getTopology().getVersion()).isZero();
+        assertThat(deployment.listRecordedVersions(findKeyMovedBySplit())).containsValue("v1");
+        reports.release();
     }
 
     @Test

@@ -283,6 +283,11 @@ public final class DurableState {
         return groups.get(group).getHistory();
     }
 
+    /** Returns the layout of a log group, which has a split before the metadata group does. */
+    public Topology getTopology(int group) {
+        return groups.get(group).getTopology();
+    }
+
     /** Returns the layout that the metadata group has committed. */
     public Topology getTopology() {
         return coordinator.getLayoutStatus().topology();

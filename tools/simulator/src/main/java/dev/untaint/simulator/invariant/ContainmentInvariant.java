@@ -161,6 +161,7 @@ final class ContainmentInvariant implements Invariant {
                     .filter(durable -> durable.timestamp() < endTimestamp)
                     .toList();
             Set<Long> honestIds = findHonestIds(epoch);
+            Map<Long, Long> sendMillisById = findSendTimes(epoch);
             // The joint run also has the containments that are not reported to be in force yet.
             List<ContainedPeriod> traced = periods.size() > 1 ? run.responder().getPeriods() : periods;
             return run.histories().listPossiblePins(epoch).stream()
@@ -169,7 +170,7 @@ final class ContainmentInvariant implements Invariant {
                             CorrectedHistories.removePinnedOps(steps, pins),
                             request -> hasPrincipal(traced, request),
                             request -> !honestIds.contains(request.id())
-                                    && periods.stream().anyMatch(period -> isInRange(period, request))))
+                                    && periods.stream().anyMatch(period -> isInRange(period, request, sendMillisById))))
                     .toList();
         }
 
@@ -196,12 +197,26 @@ final class ContainmentInvariant implements Invariant {
             return ids;
         }
 
-        private boolean isInRange(ContainedPeriod period, RequestInfo request) {
+        /** Returns the oracle's times of the new children up to {@code epoch}, which their derived ids lack. */
+        private Map<Long, Long> findSendTimes(int epoch) {
+            Map<Long, Long> sendMillisById = new HashMap<>();
+            run.histories().getEpochs().stream()
+                    .filter(corrected -> corrected.closure().epoch() <= epoch)
+                    .flatMap(corrected -> corrected.result().newChildren().stream())
+                    .forEach(child -> sendMillisById.put(
+                            child.request().id(), child.request().timeMillis()));
+            return sendMillisById;
+        }
+
+        private boolean isInRange(ContainedPeriod period, RequestInfo request, Map<Long, Long> sendMillisById) {
+            long timeMillis = request.hasTime()
+                    ? request.getTimeMillis()
+                    : sendMillisById.getOrDefault(request.id(), request.getTimeMillis());
             Containment containment = period.containment();
             long oldestMillis =
                     containment.createdMillis() - run.cluster().getOptions().retentionMillis();
             return containment.principal().equals(request.principal())
-                    && request.getTimeMillis() >= containment.fromMillis()
+                    && timeMillis >= containment.fromMillis()
                     && Ids.getTimeMillis(request.id()) >= Math.max(oldestMillis, period.retainedFromMillis());
         }
     }
