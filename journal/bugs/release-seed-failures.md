@@ -8,4 +8,4 @@ None reported a stored value that differs from the oracle's, but the run with th
 | 91004250 | `--causes` | An effect's pair differs. | **Fixed** in [the oracle](../simulator-checks.md#a-release-taken-for-a-repairs-report). |
 | 91014661 | `--scale membership` | A shard throws in `CorrectedRun`'s constructor. | **Fixed**: [the call had been retracted](retracted-call-is-requested-again.md). |
 | 91019350 | `--scale zones --causes` | A removal requires no `keep_pinned_writes`, and the oracle expects it. | **[Fixed](commit-without-confirmation-or-bound.md).** Its selector matches requests that an earlier replay had removed. The tracer marks none of them, so it counts no pinned write. The earlier repair counted only those of its own marked requests. |
-| 91014089 | `--scale membership` | A new run's deferred emit is listed "without a reason". | **Open**, and probably the check's fault. The earlier effect's attempt is durable, and a repair made it `unknown`, so listing the changed payload is the safe answer. The check counts only attempts that were delivered. |
+| 91014089 | `--scale membership` | A new run's deferred emit is listed "without a reason". | **[The check's fault](listed-emit-without-reason.md).** The earlier effect's attempt is durable, and a repair made it `unknown`, so listing the changed payload is the safe answer. The check counts only attempts that were delivered. |

@@ -149,6 +149,20 @@ class ReplayedHandlersTest {
     }
 
     @Test
+    @ExpectedFailure(message = "NOT_REPRODUCIBLE")
+    void reproducesAnOutputWhoseSetWasRecordedInTheOrderOfAnotherJvm() throws Exception {
+        Service service = Service.named("ledger")
+                .command(
+                        CommandRef.of("ledger", "pay", Void.class, Labels.class),
+                        (context, _) -> new Labels(new HashSet<>(getRate(context) > 0 ? List.of("a", "b") : List.of())))
+                .build();
+
+        assertThat(rerun(service, "{\"names\":[\"b\",\"a\"]}".getBytes(UTF_8)).stopReason())
+                .as("the reason of the stop")
+                .isNull();
+    }
+
+    @Test
     void writeWithoutARecordIsCanonical() throws Exception {
         CallExecution rerun = rerun(createCorrectedPath(context -> context.set(TOTALS, new Totals(80, 0))));
 
@@ -321,6 +335,7 @@ class ReplayedHandlersTest {
             ItemResult result = ItemResult.CODEC.decode(
                     TaskItem.LIST_CODEC.decode(results.get()).getFirst());
             ItemResult lastResult = result instanceof ItemResult.OutOfMemory failure ? failure.toStop() : result;
+            assertThat(lastResult).isInstanceOf(ItemResult.CallRun.class);
             return Objects.requireNonNull(((ItemResult.CallRun) lastResult).execution());
         }
     }
