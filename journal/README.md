@@ -51,6 +51,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Replay and speed work that was not released](unreleased-replay.md)
 - [Pairing effects on top of the released worklists](effect-pairing.md)
 - [Keeping the facts of the outside world](effects.md)
+- [Unknown outcomes of effects](unknown-outcomes.md)
 
 ## Selection, containment and reports
 
@@ -101,6 +102,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Equal index runs on all replicas](equal-index-runs.md)
 - [Storage faults](storage-faults.md)
 - [Detecting a change of `tracking_enabled`](fixed-settings.md)
+- [One set of formats for the fixes after 0.3.0](formats-after-0.3.md)
 
 ## Failures and operations
 
@@ -120,6 +122,8 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Start-up time and memory of a node](start-up.md)
 - [Backups: one cut of all logs](backup.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [A restore is a fork](restore-is-a-fork.md)
+- [Memory is reserved in bytes](memory-reservations.md)
 
 ## Verification and benchmarks
 
@@ -139,6 +143,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Measurements up to release 0.2.0](measurements-to-0.2.md)
 - [Earlier measurements](earlier-measurements.md)
 - [Exact checks in place of three allowances](simulator-checks.md)
+- [Checking that the money adds up](payout-sums.md)
 
 ## Other systems
 

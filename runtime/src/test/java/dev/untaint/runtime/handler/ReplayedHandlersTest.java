@@ -157,7 +157,8 @@ class ReplayedHandlersTest {
                         (context, _) -> new Labels(new HashSet<>(getRate(context) > 0 ? List.of("a", "b") : List.of())))
                 .build();
 
-        assertThat(rerun(service, "{\"names\":[\"b\",\"a\"]}".getBytes(UTF_8)).stopReason())
+        assertThat(rerun(service, DeploymentHistory.EMPTY, "{\"names\":[\"b\",\"a\"]}".getBytes(UTF_8))
+                        .stopReason())
                 .as("the reason of the stop")
                 .isNull();
     }

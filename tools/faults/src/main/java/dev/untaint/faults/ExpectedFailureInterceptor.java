@@ -37,7 +37,6 @@ final class ExpectedFailureInterceptor implements InvocationInterceptor {
             }
             throw failure;
         }
-        throw new AssertionError(
-                "the test passes: remove @ExpectedFailure, and its known issue from docs/known-issues.md");
+        throw new AssertionError("the test passes: remove @ExpectedFailure, and its known issue from README.md");
     }
 }
