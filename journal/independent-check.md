@@ -502,3 +502,12 @@ That script delays a leader's fsyncs, and allows commands of another group 1 s d
 The repairs finished. At a load average of 46 it passed with 58 ms, and its control with 18 ms. The control was not run under the overload.
 
 Three scripts ran as adapted copies: two format their emptied disks, and one follows the Spring example's move. The script of overload and 25 of the old resubmission were not run.
+
+## On the fixes after 0.3.0
+
+A model-written check recorded six runs on commits from `8738bdd1` to `14a491fc`: 39,195 acknowledged commands, 11,842 queries, 38 faults, 76 repairs of all kinds and 6 restores.
+No run lost a write, showed a wrong value, or repeated an effect after a restore. Three showed that the 409 for a late consequence has no epoch, and one that `explain` names a request as its own cause. Both are open.
+
+Its model took the details of a new sleep from the product's source, so that part is not independent. It had no deployments, time ranges, expiry, accepted losses or TLS.
+
+Separate model-written tests tried to break each group of fixes on real processes, and made 33 finds. The fixes of those finds have had no such test.
