@@ -6,9 +6,10 @@
 
 **Cause.** That fix moved the clients' subtasks from the handlers' pool, with one carrier per processor, to the effects' pool for subtasks, with one per running client.
 
-**Fix.** That pool has one carrier per processor, in addition to one per running client or effect.
+**Fix.** The clients' pool has one carrier per processor, in addition to one per running client.
+The first version also widened the effects' pool, so one effect's subtasks could take every core. `EffectRunnerTest.threadsThatAnEffectStartsShareItsCarriers` showed that in CI.
 
-**Cost.** Up to one more platform thread per processor and scheduler, on demand.
+**Cost.** Up to one more platform thread per processor, on demand.
 
 **Test.** `EventLoopSchedulerTest.subtaskRunsWhileAnotherEffectKeepsOneCarrierPerProcessor`.
 

@@ -10,7 +10,8 @@ final class ClientThread {
     /** Carriers start only on demand, but clients that ignore their interrupt could take any number. */
     private static final int MAX_CARRIERS = 4_096;
 
-    private static final HandlerScheduler SCHEDULER = HandlerScheduler.create();
+    private static final HandlerScheduler SCHEDULER =
+            HandlerScheduler.create(Runtime.getRuntime().availableProcessors());
     private static final Semaphore FREE_CARRIERS = new Semaphore(MAX_CARRIERS);
 
     private final Thread thread;

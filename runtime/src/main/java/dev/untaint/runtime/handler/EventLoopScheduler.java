@@ -15,15 +15,16 @@ import org.jspecify.annotations.Nullable;
  * behind it for a lock (a logger's, say), neither would ever run.
  */
 final class EventLoopScheduler implements HandlerScheduler {
-    private final int processorCount = Runtime.getRuntime().availableProcessors();
-
     /** Not the common pool, which the application's parallel streams can fill. */
-    private final ForkJoinPool handlerCarriers = createPool(Math.max(2, processorCount));
+    private final ForkJoinPool handlerCarriers =
+            createPool(Math.max(2, Runtime.getRuntime().availableProcessors()));
 
     private final ForkJoinPool effectCarriers = createPool(1);
 
     /** For the virtual threads that effects start, which would otherwise take the carriers of other effects. */
-    private final ForkJoinPool subtaskCarriers = createPool(1 + processorCount);
+    private final ForkJoinPool subtaskCarriers;
+
+    private final int extraSubtaskCarriers;
 
     private final @Nullable ClassLoader contextClassLoader =
             Thread.currentThread().getContextClassLoader();
@@ -33,6 +34,16 @@ final class EventLoopScheduler implements HandlerScheduler {
     private @Nullable Thread dispatchingThread;
 
     private @Nullable Runnable continuation;
+
+    EventLoopScheduler() {
+        this(0);
+    }
+
+    /** Subtasks get {@code extraSubtaskCarriers} beyond one carrier per running effect. */
+    EventLoopScheduler(int extraSubtaskCarriers) {
+        this.extraSubtaskCarriers = extraSubtaskCarriers;
+        subtaskCarriers = createPool(1 + extraSubtaskCarriers);
+    }
 
     @Override
     public Thread createThread(Runnable task) {
@@ -54,7 +65,7 @@ final class EventLoopScheduler implements HandlerScheduler {
     @Override
     public synchronized void addEffectCarriers(int carrierCount) {
         effectCarriers.setParallelism(effectCarriers.getParallelism() + carrierCount);
-        subtaskCarriers.setParallelism(effectCarriers.getParallelism() + processorCount);
+        subtaskCarriers.setParallelism(effectCarriers.getParallelism() + extraSubtaskCarriers);
     }
 
     @Override

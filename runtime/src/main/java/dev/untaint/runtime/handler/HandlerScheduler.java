@@ -10,8 +10,13 @@ public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultSche
      * java.base/java.lang=ALL-UNNAMED}, and otherwise the JDK's. See journal/handler-scheduling.md for the difference.
      */
     static HandlerScheduler create() {
+        return create(0);
+    }
+
+    /** The threads that effects start get {@code extraSubtaskCarriers} beyond one carrier per effect. */
+    static HandlerScheduler create(int extraSubtaskCarriers) {
         boolean opened = Thread.class.getModule().isOpen("java.lang", HandlerScheduler.class.getModule());
-        return opened ? new EventLoopScheduler() : new DefaultScheduler();
+        return opened ? new EventLoopScheduler(extraSubtaskCarriers) : new DefaultScheduler();
     }
 
     /** Returns an unstarted virtual thread. */

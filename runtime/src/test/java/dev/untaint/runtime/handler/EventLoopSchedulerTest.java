@@ -78,7 +78,8 @@ class EventLoopSchedulerTest {
         assertSubtaskRuns(Runtime.getRuntime().availableProcessors() + 20, Duration.ofSeconds(1));
     }
 
-    private void assertSubtaskRuns(int blockedCount, Duration timeout) throws InterruptedException {
+    private static void assertSubtaskRuns(int blockedCount, Duration timeout) throws InterruptedException {
+        var scheduler = new EventLoopScheduler(Runtime.getRuntime().availableProcessors());
         var permits = new Semaphore(0);
         var hasRun = new CountDownLatch(1);
         var started = new Semaphore(0);
