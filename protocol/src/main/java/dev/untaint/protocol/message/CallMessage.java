@@ -55,6 +55,7 @@ public sealed interface CallMessage extends ShardMessage {
      * @param callBudget how many further calls the callee's subtree may make
      * @param timestamp of the sender's hybrid logical clock, as in a reply and a delivery; 0 in a query
      * @param replayable whether the request's root handler is resubmittable
+     * @param bulk that of the {@link Deliver} of the request
      */
     @Tag(65)
     record Invoke(
@@ -70,7 +71,8 @@ public sealed interface CallMessage extends ShardMessage {
             int callBudget,
             long timestamp,
             boolean replayable,
-            Ancestry ancestry)
+            Ancestry ancestry,
+            boolean bulk)
             implements Request {
         /** Creates a call of a request whose ancestry is unknown. */
         public Invoke(
@@ -99,7 +101,8 @@ public sealed interface CallMessage extends ShardMessage {
                     callBudget,
                     timestamp,
                     replayable,
-                    Ancestry.NONE);
+                    Ancestry.NONE,
+                    false);
         }
     }
 
@@ -156,6 +159,7 @@ public sealed interface CallMessage extends ShardMessage {
      *
      * @param watermarkMillis the sender has durably completed all its child requests for this receiver that were due
      *     earlier, and creates no more of them
+     * @param bulk the child or an ancestor was held or recovered, so what it sends and emits throttles no command
      */
     @Tag(70)
     record Deliver(
@@ -168,7 +172,8 @@ public sealed interface CallMessage extends ShardMessage {
             long watermarkMillis,
             long timestamp,
             @Nullable KeyedRun keyedRun,
-            Ancestry ancestry)
+            Ancestry ancestry,
+            boolean bulk)
             implements Request {
         /** Creates the delivery of a child whose ancestry is unknown. */
         public Deliver(
@@ -181,7 +186,18 @@ public sealed interface CallMessage extends ShardMessage {
                 long watermarkMillis,
                 long timestamp,
                 @Nullable KeyedRun keyedRun) {
-            this(request, epoch, key, handler, input, dueMillis, watermarkMillis, timestamp, keyedRun, Ancestry.NONE);
+            this(
+                    request,
+                    epoch,
+                    key,
+                    handler,
+                    input,
+                    dueMillis,
+                    watermarkMillis,
+                    timestamp,
+                    keyedRun,
+                    Ancestry.NONE,
+                    false);
         }
     }
 

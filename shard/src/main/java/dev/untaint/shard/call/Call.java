@@ -73,6 +73,8 @@ public final class Call {
     @Nullable KeyedRun keyedRun;
     /** As the sender or the caller has passed it. See {@link #getAncestry}. */
     Ancestry ancestry = Ancestry.NONE;
+    /** The call is part of a bulk child request, so its sends and emits are bulk entries of the outbox too. */
+    boolean isBulk;
     /** Present in the root call of a consequence. */
     @Nullable Cause cause;
 

@@ -153,6 +153,7 @@ public final class Inbox {
                 origin, request, delivery.epoch(), "", delivery.key(), delivery.handler(), delivery.input(), false);
         call.childDueMillis = delivery.dueMillis();
         call.keyedRun = delivery.keyedRun();
+        call.isBulk = delivery.bulk();
         List<Fork> forks = parts.policy.getPolicy().forks();
         call.ancestry = forks.isEmpty()
                 ? delivery.ancestry()

@@ -119,6 +119,7 @@ public final class IncomingCalls {
         call.callBudget = invoke.callBudget();
         call.replayable = invoke.replayable();
         call.ancestry = invoke.ancestry();
+        call.isBulk = invoke.bulk();
         return call;
     }
 

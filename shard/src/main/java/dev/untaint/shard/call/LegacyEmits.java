@@ -105,6 +105,6 @@ public final class LegacyEmits {
                 session.clock.createTimestamp(timeMillis),
                 StepDetails.create(
                         record.run(), List.of(new StepDetails.PairedEmit(0, emit.effectId(), false, false, pairing))));
-        parts.effects.add(new StoredEffect(step, emit), session.stream.appendAttached(step));
+        parts.effects.add(new StoredEffect(step, emit), session.stream.appendAttached(step), true);
     }
 }

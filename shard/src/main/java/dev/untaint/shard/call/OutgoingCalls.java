@@ -67,7 +67,8 @@ public final class OutgoingCalls {
                     callBudget,
                     caller.query ? Timestamps.NONE : session.clock.getTimestamp(),
                     caller.replayable,
-                    caller.getAncestry(context.info.service()));
+                    caller.getAncestry(context.info.service()),
+                    caller.isBulk);
         }
     }
 

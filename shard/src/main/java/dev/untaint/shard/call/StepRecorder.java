@@ -342,8 +342,9 @@ final class StepRecorder {
                                     send,
                                     call.keyedRun,
                                     record.details().ancestry()),
-                            position);
-                case Op.Emit emit -> parts.effects.add(new StoredEffect(record, emit), position);
+                            position,
+                            call.isBulk);
+                case Op.Emit emit -> parts.effects.add(new StoredEffect(record, emit), position, call.isBulk);
                 case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {
                     continue;
                 }

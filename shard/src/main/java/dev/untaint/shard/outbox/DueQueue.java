@@ -41,6 +41,9 @@ final class DueQueue<E extends DueQueue.Entry> {
         /** The entry stays in memory until the store has the record at this position. */
         long spillPosition;
 
+        /** See {@link DispatchQueue}. Must not change while the entry is in one. */
+        boolean isBulk;
+
         @Nullable DueQueue<?> queue;
 
         Entry(long id, long dueMillis, int heapBytes) {

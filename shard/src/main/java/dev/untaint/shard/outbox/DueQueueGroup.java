@@ -58,6 +58,11 @@ public final class DueQueueGroup<E extends DueQueue.Entry> {
         return createQueue();
     }
 
+    /** Like {@link #retireQueue}, but returns {@code queue} itself unless it has spilled entries. */
+    DueQueue<E> retireIfSpilled(DueQueue<E> queue) {
+        return queue.hasSpilledEntries() ? retireQueue(queue) : queue;
+    }
+
     /** Removes and returns an entry of a retired queue. Returns null if there is none, or it is being loaded. */
     @Nullable E pollRetired() {
         while (!retiredQueues.isEmpty() && retiredQueues.getFirst().isEmpty()) {

@@ -169,14 +169,15 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     }
 
     private void restoreEntry(PendingEffect entry) {
+        entry.isBulk = entry.dueMillis <= context.getDueClockMillis();
         entries.put(entry.id, entry);
         pendingCount++;
         enqueueIfOwned(entry);
     }
 
-    /** Adds an emit of the step at {@code position}. */
-    public void add(StoredEffect effect, long position) {
-        addEntry(new PendingEffect(effect), position);
+    /** Adds an emit of the step at {@code position}. For {@code isBulk}, see {@link DispatchQueue}. */
+    public void add(StoredEffect effect, long position, boolean isBulk) {
+        addEntry(new PendingEffect(effect), position, isBulk);
     }
 
     /** Adds an abandoned effect again, atomically with the last record, which has released it. */
@@ -184,16 +185,17 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         PendingEffect entry = new PendingEffect(effect);
         entry.state = State.ATTEMPTED;
         removalPositions.remove(entry.id);
-        addEntry(entry, session.stream.appendAttached(new StreamRecord.EffectAttempted(entry.id)));
+        addEntry(entry, session.stream.appendAttached(new StreamRecord.EffectAttempted(entry.id)), true);
     }
 
-    private void addEntry(PendingEffect entry, long position) {
+    private void addEntry(PendingEffect entry, long position, boolean isBulk) {
+        entry.isBulk = isBulk;
         entry.spillPosition = position;
         entries.put(entry.id, entry);
         pendingCount++;
         session.stream.runWhenDurable(position, () -> {
             if (entries.containsKey(entry.id)) {
-                waiting.getBacklog(entry).onProduced(entry.stored.emit().delayMillis());
+                waiting.getQueue(entry).onProduced(entry, entry.stored.emit().delayMillis(), entry.stored.principal());
                 enqueueIfOwned(entry);
                 startAttempts();
             }
@@ -220,6 +222,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     void hold(long effectId) {
         PendingEffect entry = entries.get(effectId);
         endCheck(entry);
+        entry.isBulk = true;
         held.add(entry);
     }
 
@@ -440,11 +443,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         } else if (host.isMemberEffect(entry.stored)) {
             retryLater(entry); // The repair removes it.
         } else if (holds.needsCheck(entry.clearedPolicyVersion)) {
-            waiting.getBacklog(entry).onDeferred();
+            waiting.getQueue(entry).onDeferred(entry);
             unchecked.add(entry);
         } else if (host.getPolicy().holdsAllEffects()
                 || (entry.state == State.NOT_ATTEMPTED && duplicates.holdsEffect(entry.stored))) {
-            waiting.getBacklog(entry).onDeferred();
+            waiting.getQueue(entry).onDeferred(entry);
+            entry.isBulk = true;
             entry.clearedPolicyVersion = 0; // The request may join a containment's closure meanwhile.
             suspended.add(entry);
         } else if (context.code.hasEffectType(type)) {
@@ -508,7 +512,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         context.count(succeeded ? Counter.EFFECTS_EXECUTED : Counter.EFFECT_ATTEMPTS_FAILED);
         // After a split, the effect's new owner repeats the attempt, and records its result.
         if (entries.containsKey(entry.id) && succeeded && !host.isKeyDrained(entry.stored.key())) {
-            waiting.getBacklog(entry).onConsumed();
+            waiting.getQueue(entry).onConsumed(entry);
             lastExecutionPosition = session.stream.append(new StreamRecord.EffectExecuted(entry.id));
             remove(entry.id, lastExecutionPosition);
         } else if (entries.containsKey(entry.id)) {

@@ -140,14 +140,16 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         if (Ids.getShardId(entry.id) == context.info.id() && adoptEntry(entry)) {
             // A finished repair has looked up every pending send.
             entry.epoch = Math.max(entry.epoch, finishedEpoch);
+            entry.isBulk = entry.dueMillis <= context.getDueClockMillis() && !entry.child.isReconcilerDescendant();
             pendingCount++;
             getRoute(entry).enqueue(entry);
         }
     }
 
-    /** Adds a send of the step at {@code position}. */
-    public void add(StoredSend stored, long position) {
+    /** Adds a send of the step at {@code position}. For {@code isBulk}, see {@link DispatchQueue}. */
+    public void add(StoredSend stored, long position, boolean isBulk) {
         PendingSend entry = new PendingSend(stored);
+        entry.isBulk = isBulk;
         entry.addedPosition = position;
         entry.spillPosition = position;
         if (adoptEntry(entry)) {
@@ -155,7 +157,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
             session.stream.runWhenDurable(position, () -> {
                 if (!entry.completed) {
                     SendRoute route = getRoute(entry);
-                    route.backlog.onProduced(entry.send.delayMillis());
+                    route.ready.onProduced(entry, entry.send.delayMillis(), entry.child.principal());
                     route.enqueue(entry);
                     deliverDueEntries(route);
                 }
@@ -237,7 +239,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
                 }
             }
             deliverDueEntries(route);
-            excessCount += route.backlog.updateExcessCount(nowMillis, route.hasDueEntry(dueClockMillis));
+            excessCount += route.ready.updateExcessCount(nowMillis, dueClockMillis);
         }
         queues.trim();
     }
@@ -272,7 +274,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
     public void onChildEnded(CallMessage.ChildEnded ended) {
         PendingSend entry = entries.get(ended.childId());
         if (entry != null) {
-            if (ended.saturated()) {
+            if (ended.saturated() && !entry.isBulk) {
                 receiverSaturatedUntilMillis = context.getMonotonicMillis() + SATURATION_MILLIS;
             }
             complete(entry, ended.outcome(), ended.interruptionReason());
@@ -289,8 +291,9 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         } else if (entry != null && endDelivery(entry)) {
             SendRoute route = getRoute(entry);
             if (entry.waiting == null) {
-                route.backlog.onDeferred();
+                route.ready.onDeferred(entry);
             }
+            entry.isBulk |= waiting.cause() == WaitCause.CONTAINED;
             setWaiting(entry, waiting);
             route.enqueue(entry);
             deliverDueEntries(route);
@@ -349,7 +352,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         pendingCount--;
         detachEntry(entry);
         setWaiting(entry, null);
-        getRoute(entry).backlog.onConsumed();
+        getRoute(entry).ready.onConsumed(entry);
         if (outcome != Outcome.OK) {
             boolean dropped = outcome == Outcome.REQUEST_UNDONE || outcome == Outcome.PRINCIPAL_CONTAINED;
             context.count(dropped ? Counter.CHILDREN_DROPPED : Counter.CHILDREN_FAILED);
@@ -420,6 +423,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
                         watermark,
                         session.clock.getTimestamp(),
                         entry.keyedRun,
-                        entry.ancestry));
+                        entry.ancestry,
+                        entry.isBulk));
     }
 }

@@ -58,6 +58,7 @@ final class PendingEffect extends DueQueue.Entry {
         writer.writeUnsigned(failureCount);
         writer.writeUnsigned(clearedPolicyVersion);
         writer.writeUnsigned(causeEpoch);
+        writer.writeUnsigned(isBulk ? 1 : 0);
         return writer.toByteArray();
     }
 
@@ -66,5 +67,6 @@ final class PendingEffect extends DueQueue.Entry {
         failureCount = (int) reader.readUnsigned();
         clearedPolicyVersion = reader.readUnsigned();
         causeEpoch = (int) reader.readUnsigned();
+        isBulk = reader.readUnsigned() != 0;
     }
 }

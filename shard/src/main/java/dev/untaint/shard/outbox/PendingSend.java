@@ -54,6 +54,7 @@ final class PendingSend extends DueQueue.Entry {
         PendingSend entry = new PendingSend(stored);
         ByteReader reader = new ByteReader(state);
         entry.epoch = (int) reader.readUnsigned();
+        entry.isBulk = reader.readUnsigned() != 0;
         entry.waiting = reader.hasRemaining() ? WAITING_CODEC.read(reader) : null;
         return entry;
     }
@@ -67,6 +68,7 @@ final class PendingSend extends DueQueue.Entry {
     byte[] encodeState() {
         ByteWriter writer = new ByteWriter(Long.BYTES);
         writer.writeUnsigned(epoch);
+        writer.writeUnsigned(isBulk ? 1 : 0);
         if (waiting != null) {
             WAITING_CODEC.write(writer, waiting);
         }

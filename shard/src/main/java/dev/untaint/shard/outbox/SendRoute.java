@@ -28,7 +28,7 @@ final class SendRoute {
     private static final long MAX_PASS_INTERVAL_MILLIS = 5_000;
 
     final int nodeId;
-    final BacklogMeter backlog = new BacklogMeter();
+    final DispatchQueue<PendingSend> ready;
 
     /** The entries in memory whose completion is not durable. */
     final TreeSet<PendingSend> unsettled = new TreeSet<>(DueQueue.DUE_ORDER);
@@ -36,7 +36,6 @@ final class SendRoute {
     final Long2ObjectLinkedOpenHashMap<PendingSend> delivered = new Long2ObjectLinkedOpenHashMap<>();
 
     private final DueQueueGroup<PendingSend> queues;
-    private DueQueue<PendingSend> ready;
     private DueQueue<PendingSend> deferred;
     private DueQueue<PendingSend> retrying;
     private long deliveredBytes;
@@ -47,26 +46,26 @@ final class SendRoute {
     SendRoute(int nodeId, DueQueueGroup<PendingSend> queues) {
         this.nodeId = nodeId;
         this.queues = queues;
-        ready = queues.createQueue();
+        ready = new DispatchQueue<>(queues);
         deferred = queues.createQueue();
         retrying = queues.createQueue();
     }
 
     void enqueue(PendingSend entry) {
-        (entry.waiting == null ? ready : deferred).add(entry);
+        if (entry.waiting == null) {
+            ready.add(entry);
+        } else {
+            deferred.add(entry);
+        }
     }
 
     boolean hasQueuedEntries() {
         return !ready.isEmpty() || !deferred.isEmpty() || !retrying.isEmpty();
     }
 
-    boolean hasDueEntry(long dueClockMillis) {
-        return ready.hasDueEntry(dueClockMillis);
-    }
-
     /** Returns whether the receiver has yet to answer for a child that was due by {@code dueClockMillis}. */
     boolean hasPendingEntry(long dueClockMillis) {
-        return hasDueEntry(dueClockMillis)
+        return ready.hasDueEntry(dueClockMillis)
                 || delivered.values().stream()
                         .anyMatch(entry -> entry.waiting == null && entry.dueMillis <= dueClockMillis);
     }
@@ -103,13 +102,9 @@ final class SendRoute {
 
     /** Passes each queue that has spilled entries to {@link DueQueueGroup#pollRetired}. */
     void retireSpilledQueues() {
-        ready = retireIfSpilled(ready);
-        deferred = retireIfSpilled(deferred);
-        retrying = retireIfSpilled(retrying);
-    }
-
-    private DueQueue<PendingSend> retireIfSpilled(DueQueue<PendingSend> queue) {
-        return queue.hasSpilledEntries() ? queues.retireQueue(queue) : queue;
+        ready.retireSpilledQueues();
+        deferred = queues.retireIfSpilled(deferred);
+        retrying = queues.retireIfSpilled(retrying);
     }
 
     private void addDeliveredBytes(PendingSend entry, long change) {

@@ -13,8 +13,7 @@ final class WaitingEffects {
     private static final long MAX_ATTEMPT_BYTES = 24 << 20;
 
     private final class TypeState {
-        final BacklogMeter backlog = new BacklogMeter();
-        DueQueue<PendingEffect> queue = queues.createQueue();
+        final DispatchQueue<PendingEffect> queue = new DispatchQueue<>(queues);
         int attemptCount;
         long attemptBytes;
 
@@ -72,18 +71,18 @@ final class WaitingEffects {
 
     /** Passes all effects to {@link DueQueueGroup#pollRetired}. */
     void retireQueues() {
-        statesByType.values().forEach(state -> state.queue = queues.retireQueue(state.queue));
+        statesByType.values().forEach(state -> state.queue.retireQueues());
     }
 
-    BacklogMeter getBacklog(PendingEffect entry) {
-        return getState(entry).backlog;
+    DispatchQueue<PendingEffect> getQueue(PendingEffect entry) {
+        return getState(entry).queue;
     }
 
     /** Returns the sum of {@link BacklogMeter#updateExcessCount} over all types. */
     long updateExcessCount(long nowMillis, long dueClockMillis) {
         long excessCount = 0;
         for (TypeState state : statesByType.values()) {
-            excessCount += state.backlog.updateExcessCount(nowMillis, state.queue.hasDueEntry(dueClockMillis));
+            excessCount += state.queue.updateExcessCount(nowMillis, dueClockMillis);
         }
         return excessCount;
     }

@@ -80,7 +80,7 @@ public final class HeldChildren {
             return false;
         }
         StreamRecord.SendAdded added = child.createRelease(newId);
-        repair.outbox.add(StoredSend.create(added), session.stream.append(added));
+        repair.outbox.add(StoredSend.create(added), session.stream.append(added), true);
         removeEntry(child);
         return true;
     }

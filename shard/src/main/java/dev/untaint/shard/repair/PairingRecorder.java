@@ -284,7 +284,7 @@ public final class PairingRecorder {
         StreamRecord.EffectReleased record =
                 createRelease(held, Objects.requireNonNull(held.emit()).toHeldEffect());
         long position = appender.applyAsLong(record);
-        repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position);
+        repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position, true);
         onRecorded(record.pairing());
     }
 
