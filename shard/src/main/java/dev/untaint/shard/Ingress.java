@@ -195,6 +195,9 @@ final class Ingress {
         limiter.tolerateBacklog(session.calls.holds.getRecoveryEndMillis());
         if (saturation != null) {
             refuse(request, onResponse, saturation);
+        } else if (session.calls.replayGate.throttles.isQueueFull(request.handler(), request.key())
+                && !mayHaveRun(request)) {
+            refuse(request, onResponse, "more of these commands than a repair can replay");
         } else if (!limiter.tryAcquire()) {
             refuse(request, onResponse, "more requests than it can complete in time");
         } else {

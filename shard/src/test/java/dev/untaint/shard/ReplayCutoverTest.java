@@ -8,10 +8,12 @@ import dev.untaint.model.id.Stamp;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamMessage.ReplayDirective;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a shard does for a replay beyond a removal: cuts, drains, throttles and revisions. */
@@ -66,18 +68,48 @@ class ReplayCutoverTest extends ShardFixture {
 
     @Test
     void throttleLimitsTheCommandsOfItsKeyUntilItIsLifted() {
-        direct(new ReplayDirective(0, null, List.of(new StreamMessage.KeyThrottle("hot", 20))));
+        throttleKey("hot");
         for (int index = 0; index < 40; index++) {
             submit("hot", "increment");
             submit("cold", "increment");
+            advance(index < 20 ? 25 : 0);
         }
+        advance(250);
+        assertValue("cold", 40);
+        assertThat(getSteps()).filteredOn(step -> step.key().equals("hot")).hasSizeBetween(15, 17);
 
+        direct(ReplayDirective.NONE);
+        assertThat(getSteps()).filteredOn(step -> step.key().equals("hot")).hasSizeBetween(20, 22);
+    }
+
+    @Test
+    void throttleRefusesACommandThatWouldWaitLong() {
+        throttleKey("hot");
+        List<PendingResponse> responses =
+                Stream.generate(() -> submit("hot", "increment")).limit(20).toList();
         advance(1_000);
 
-        assertValue("cold", 40);
-        assertThat(getSteps()).filteredOn(step -> step.key().equals("hot")).hasSizeBetween(20, 22);
-        direct(ReplayDirective.NONE);
-        assertValue("hot", 40);
+        assertThat(responses.stream().map(ShardFixture::getOutcome).distinct()).containsExactly(Outcome.OK, Outcome.OVERLOADED);
+        assertValue("hot", 12);
+    }
+
+    @Test
+    void throttleDelaysNoStepOfARunningRequest() {
+        service.define("increment", createAdd(1, new StepResult.Sleep(1)), createAdd(1, DONE));
+        throttleKey("hot");
+        submit("hot", "increment");
+        submit("hot", "increment");
+        for (int index = 0; index < 10; index++) {
+            invoke(createRemoteRequest(false), 0, "hot", "increment");
+        }
+        advance(5);
+
+        assertValue("hot", 24);
+    }
+
+    /** Allows 20 commands per second. */
+    private void throttleKey(String key) {
+        direct(new ReplayDirective(0, null, List.of(new CommandThrottle("", "increment", key, true, 50_000, 100))));
     }
 
     @Test

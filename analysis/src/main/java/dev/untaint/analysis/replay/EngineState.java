@@ -1,5 +1,6 @@
 package dev.untaint.analysis.replay;
 
+import dev.untaint.analysis.replay.job.CommandSample;
 import dev.untaint.analysis.replay.job.EncodedRevision;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.analysis.replay.job.ReplayInput;
@@ -288,6 +289,10 @@ final class EngineState {
         members.onChange(requestId);
     }
 
+    CommandSample sampleCommands(long fromMillis, long toMillis) {
+        return new CommandSampler(context, requests, partitions).readSample(fromMillis, toMillis);
+    }
+
     long getAllocatedBytes() {
         return partitions.sum(Partition::getAllocatedBytes) + getSharedBytes();
     }
@@ -352,7 +357,6 @@ final class EngineState {
                 revisions,
                 // An engine with few keys is idle between any two batches, and would save every tentative change.
                 idle && !window.hasLimitingPeer() ? members.drainBatches() : List.of(),
-                partitions.drainTailWrites(),
                 runnable,
                 runnable ? 0 : computeLingerMillis(),
                 idle,

@@ -6,7 +6,6 @@ import dev.untaint.analysis.replay.field.FieldRevisions;
 import dev.untaint.analysis.replay.field.FieldScope;
 import dev.untaint.analysis.replay.field.FieldState;
 import dev.untaint.analysis.replay.message.EngineMessage;
-import dev.untaint.analysis.replay.read.KeyName;
 import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.request.RequestTable;
@@ -19,9 +18,7 @@ import dev.untaint.protocol.task.TaskItem;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The keys of one hash range, with their fields and calls. One thread at a time runs it, within a phase of the
@@ -52,7 +49,6 @@ final class Partition {
     final List<ItemResponse> responses = new ArrayList<>();
     final LongArrayList tailOffsets = new LongArrayList();
 
-    final Map<KeyName, Long> tailWriteCounts = new LinkedHashMap<>();
     final List<EngineMessage> localOutbox = new ArrayList<>();
     final List<RemoteMessage> remoteOutbox = new ArrayList<>();
 
@@ -194,7 +190,6 @@ final class Partition {
         KeyState key = scope.store.findKey(record.service, record.key);
         if (key != null) {
             key.fields.addTailRecord(record);
-            tailWriteCounts.merge(key.fields.name, record.hasOutputs() ? 1L : 0L, Long::sum);
         }
         if (record.step != null) {
             calls.addTailStep(record);

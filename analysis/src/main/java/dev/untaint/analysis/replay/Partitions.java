@@ -1,7 +1,6 @@
 package dev.untaint.analysis.replay;
 
 import dev.untaint.analysis.replay.job.EncodedRevision;
-import dev.untaint.analysis.replay.job.KeyWrites;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.request.RequestTable;
@@ -95,16 +94,6 @@ final class Partitions {
         });
         encoded.clear();
         Collections.addAll(largest.inbox, messages);
-    }
-
-    List<KeyWrites> drainTailWrites() {
-        List<KeyWrites> writes = new ArrayList<>();
-        for (Partition partition : all) {
-            partition.tailWriteCounts.forEach(
-                    (key, count) -> writes.add(new KeyWrites(key.shardId(), key.key(), count)));
-            partition.tailWriteCounts.clear();
-        }
-        return writes;
     }
 
     /** Returns the size of the queued revisions, by shard. */

@@ -1,6 +1,7 @@
 package dev.untaint.analysis.replay;
 
 import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.replay.job.CommandSample;
 import dev.untaint.analysis.replay.job.ReplayInput;
 import dev.untaint.analysis.replay.job.ReplayJob;
 import dev.untaint.analysis.replay.job.ReplayOutput;
@@ -85,6 +86,12 @@ public final class ReplayEngine {
     public boolean isMember(long requestId) {
         EngineState current = state;
         return current != null && current.requests.findRemoval(requestId) != null;
+    }
+
+    /** Returns requests that have ended in a replayed period. Only between calls of {@link #advance}. */
+    public synchronized CommandSample sampleCommands(long fromMillis, long toMillis) {
+        EngineState current = state;
+        return current == null ? CommandSample.EMPTY : current.sampleCommands(fromMillis, toMillis);
     }
 
     /** Returns an estimate of the memory in use. Only between calls of {@link #advance}. */

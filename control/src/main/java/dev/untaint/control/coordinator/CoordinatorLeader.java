@@ -149,6 +149,9 @@ final class CoordinatorLeader {
         if (hasFailedOver) {
             throughput.onFailover(now);
         }
+        throughput.setPreventedRate(scheduler.getRuns().stream()
+                .mapToLong(RunControl::getPreventedRate)
+                .sum());
         throughput.updateShare(load, state.getEpoch(), now);
         return throughput.getShare();
     }

@@ -136,7 +136,8 @@ final class ProgressMonitor {
                     counts,
                     counts.dirtyFields(),
                     0,
-                    phase == Phase.PLANNED ? null : run.findReplayProgress());
+                    phase == Phase.PLANNED ? null : run.findReplayProgress(),
+                    run.getReplayLag());
         }
         RepairProgress progress = progressByRepair.get(repair.id());
         long now = node.getMonotonicMillis();

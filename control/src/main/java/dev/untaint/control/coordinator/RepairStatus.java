@@ -1,5 +1,6 @@
 package dev.untaint.control.coordinator;
 
+import dev.untaint.model.repair.ReplayLag;
 import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import java.util.List;
@@ -22,7 +23,8 @@ public record RepairStatus(
         TraceCounts counts,
         long changedFields,
         long sweptFields,
-        @Nullable ReplayProgress replayProgress) {
+        @Nullable ReplayProgress replayProgress,
+        ReplayLag replayLag) {
 
     /** A repair that makes no progress for this long is blocked. */
     public static final long BLOCKED_MILLIS = 5_000;
@@ -48,7 +50,7 @@ public record RepairStatus(
             TraceCounts counts,
             long changedFields,
             long sweptFields) {
-        this(repair, phase, blockedOn, counts, changedFields, sweptFields, null);
+        this(repair, phase, blockedOn, counts, changedFields, sweptFields, null, ReplayLag.NONE);
     }
 
     /** Returns the status that follows from the durable record alone. */
@@ -77,6 +79,7 @@ public record RepairStatus(
         boolean resting = phase == Phase.PLANNED || phase == Phase.DONE || phase == Phase.CANCELLED;
         return resting
                 ? this
-                : new RepairStatus(repair, Phase.BLOCKED, names, counts, changedFields, sweptFields, replayProgress);
+                : new RepairStatus(
+                        repair, Phase.BLOCKED, names, counts, changedFields, sweptFields, replayProgress, replayLag);
     }
 }

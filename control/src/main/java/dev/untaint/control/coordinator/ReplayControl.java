@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link RunControl} adds for the replay engine: the cut of each round, the passes within it, and the throttling
- * that makes the rounds converge. It is not durable.
+ * What a {@link RunControl} adds for the replay engine: the cut of each round, the passes within it, and how far
+ * they have got. It is not durable.
  */
 final class ReplayControl {
     /** A plan covers the requests that have ended before its creation, also on a shard whose clock is ahead. */
@@ -25,34 +25,26 @@ final class ReplayControl {
     /** An unfinished request whose stop is younger than this is expected to end by the next round. */
     private static final long RUNNING_REQUEST_MILLIS = 1_000;
 
-    private static final int MAX_THROTTLE_LEVEL = 4;
-
-    /** A shorter round that one throttle has not shortened consists of commits and round trips. */
-    private static final long LONG_ROUND_MILLIS = 1_000;
-
-    /** Consecutive slow rounds that take less than this together may be the result of a pause. */
-    private static final long SLOW_MILLIS_PER_LEVEL = 1_500;
-
+    final Convergence convergence;
     private final int liveEpoch;
     private PassDecision decision = PassDecision.NONE;
     private long cutTimestamp;
     private long cutoverRound;
-    private int throttleLevel;
-    private long slowMillis;
 
-    /** The current round replays what arrived before the last throttle. */
-    private boolean hasUnthrottledBacklog;
+    /** The time of the last complete round's cut, or 0. */
+    private long completeMillis;
 
-    /** The current round has raised the throttle, so the next one has its backlog. */
-    private boolean isThrottledEarly;
+    /** The time of the stop that the running pass has removed first, or {@link Long#MAX_VALUE}. */
+    private long stopMillis = Long.MAX_VALUE;
 
     ReplayControl(int liveEpoch, long clusterMillis) {
         this.liveEpoch = liveEpoch;
+        convergence = new Convergence(clusterMillis);
         cutTimestamp = Timestamps.createFirst(clusterMillis + FIRST_CUT_MARGIN_MILLIS);
     }
 
     ControlMessage.EngineDirective createDirective(long completeRound) {
-        return new ControlMessage.EngineDirective(cutTimestamp, decision, throttleLevel, completeRound);
+        return new ControlMessage.EngineDirective(cutTimestamp, decision, convergence.getWindow(), completeRound);
     }
 
     /** A shard's timestamps are ahead of the time after a restart, so the cut also follows {@code reports}. */
@@ -155,46 +147,40 @@ final class ReplayControl {
                 .toList();
     }
 
-    /**
-     * Takes the result of a staging round, and returns whether further rounds can be expected to get shorter.
-     *
-     * @param isSlow it was too long for a fence, and hardly shorter than the one before
-     */
-    boolean tryConverge(long roundMillis, boolean isSlow) {
-        if (isThrottledEarly) {
-            isThrottledEarly = false;
-            hasUnthrottledBacklog = true;
-            slowMillis = 0;
-            return true;
-        }
-        slowMillis = isSlow && !hasUnthrottledBacklog ? slowMillis + roundMillis : 0;
-        hasUnthrottledBacklog = false;
-        if (slowMillis < SLOW_MILLIS_PER_LEVEL) {
-            return true;
-        }
-        if (throttleLevel >= (roundMillis < LONG_ROUND_MILLIS ? 1 : MAX_THROTTLE_LEVEL)) {
-            return false;
-        }
-        throttleLevel++;
-        hasUnthrottledBacklog = true;
-        return true;
-    }
-
-    /**
-     * Raises the throttle as soon as a staging round has outlasted the one before. Rounds that diverge grow
-     * geometrically, so a throttle after its end would leave a much longer one.
-     */
-    void throttleIfOverdue(long elapsedMillis, long previousRoundMillis) {
-        if (elapsedMillis > Math.max(previousRoundMillis, SLOW_MILLIS_PER_LEVEL)
-                && !hasUnthrottledBacklog
-                && !isThrottledEarly
-                && throttleLevel < MAX_THROTTLE_LEVEL) {
-            throttleLevel++;
-            isThrottledEarly = true;
+    /** Only for quiescent {@code reports}. {@code hasNextPass} means that a decision follows them. */
+    void recordPass(List<RunReport> reports, boolean hasNextPass) {
+        StepOrder stop = mergePasses(reports).firstStop();
+        if (!hasNextPass) {
+            stopMillis = Long.MAX_VALUE;
+            completeMillis = Timestamps.getTimeMillis(cutTimestamp);
+        } else if (!stop.equals(StepOrder.MAX) && !stop.equals(PassDecision.HOLD_HORIZON)) {
+            stopMillis = Timestamps.getTimeMillis(stop.timestamp());
         }
     }
 
-    static @Nullable ReplayProgress mergeProgress(List<RunReport> reports) {
+    /** Returns null until an engine has found work. Between two passes the engines are idle, but not at the cut. */
+    @Nullable ReplayProgress findProgress(List<RunReport> reports) {
+        ReplayProgress merged = mergeProgress(reports);
+        return merged == null || merged.reachedMillis() <= stopMillis
+                ? merged
+                : new ReplayProgress(
+                        merged.startMillis(),
+                        Math.max(merged.startMillis(), stopMillis),
+                        merged.endMillis(),
+                        merged.awaitedChain());
+    }
+
+    /** Returns the time up to which the history is replayed, or 0 if that is unknown. */
+    long findFrontierMillis(List<RunReport> reports) {
+        ReplayProgress progress = findProgress(reports);
+        return progress == null ? completeMillis : Math.max(completeMillis, progress.reachedMillis());
+    }
+
+    static Stream<ControlMessage.Throttling> streamThrottlings(List<RunReport> reports) {
+        return streamEngineReports(reports).map(EngineReport::throttling);
+    }
+
+    private static @Nullable ReplayProgress mergeProgress(List<RunReport> reports) {
         return streamEngineReports(reports)
                 .map(EngineReport::progress)
                 .filter(Objects::nonNull)

@@ -1,6 +1,8 @@
 package dev.untaint.control.coordinator;
 
 import dev.untaint.model.id.Stamp;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.repair.ReplayLag;
 import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.PassDecision;
@@ -94,6 +96,10 @@ final class RunControl {
     /** The last time at which a group was computing. */
     private long computingMillis;
 
+    /** When {@link #countWork} has last changed, and its value since then. */
+    private long workMillis;
+
+    private long lastWork;
     private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
     private long responseTimeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
     private @Nullable TraceCounts completeCounts;
@@ -189,9 +195,29 @@ final class RunControl {
 
     /** Returns null unless the replay engine computes the run, and has found work. */
     @Nullable ReplayProgress findReplayProgress() {
+        return replay == null ? null : replay.findProgress(streamReports().toList());
+    }
+
+    ReplayLag getReplayLag() {
+        List<RunReport> reports = streamReports().toList();
+        long frontierMillis = replay == null ? 0 : replay.findFrontierMillis(reports);
+        return replay == null || frontierMillis == 0
+                ? ReplayLag.NONE
+                : new ReplayLag(
+                        Math.max(0, clusterMillis.getAsLong() - frontierMillis),
+                        replay.convergence.isDiverging(),
+                        ReplayControl.streamThrottlings(reports)
+                                .flatMap(throttling -> throttling.throttles().stream())
+                                .toList());
+    }
+
+    /** Returns about how many of the clients' requests the run's throttles prevent in a second. */
+    long getPreventedRate() {
         return replay == null
-                ? null
-                : ReplayControl.mergeProgress(streamReports().toList());
+                ? 0
+                : ReplayControl.streamThrottlings(streamReports().toList())
+                        .mapToLong(ControlMessage.Throttling::preventedPerSecond)
+                        .sum();
     }
 
     /** The refusal of a group that has settled a round is provisional: it counts once that round is complete. */
@@ -216,16 +242,27 @@ final class RunControl {
     void advance(boolean applying, long nowMillis, Supplier<Stamp> createStamp) {
         long elapsedMillis = nowMillis - roundStartMillis;
         computingMillis = streamReports().anyMatch(RunReport::computing) ? nowMillis : computingMillis;
+        long work = countWork();
+        workMillis = work != lastWork ? nowMillis : workMillis;
+        lastWork = work;
         if (attempt != null
                 && (elapsedMillis > attemptTimeoutMillis
                         || Math.min(elapsedMillis, getUnresponsiveMillis()) > responseTimeoutMillis)) {
-            lastAbortCauses = describeWaits();
+            List<String> waits = describeWaits();
+            // Busy engines always wait for some shard, which is not the cause.
+            boolean isTooShort = replay != null
+                    && elapsedMillis > attemptTimeoutMillis
+                    && nowMillis - workMillis < elapsedMillis / 4;
+            lastAbortCauses = isTooShort ? List.of() : waits;
+            if (replay != null && isTooShort) {
+                replay.convergence.onAttemptTooShort(elapsedMillis, nowMillis);
+            }
             LOG.warn(
                     "Repair {}: {} aborted after {} ms, waiting for {}",
                     setup.repairId(),
                     phase,
                     elapsedMillis,
-                    lastAbortCauses);
+                    isTooShort ? "the replay engines" : waits);
             if (elapsedMillis > attemptTimeoutMillis) {
                 doubleAttemptTimeout();
             } else {
@@ -234,7 +271,7 @@ final class RunControl {
             startRound(RunPhase.STAGE, null, nowMillis);
             return;
         }
-        if (replay != null && advanceReplay(replay, nowMillis)) {
+        if (replay != null && advanceReplay(replay, applying, nowMillis)) {
             return;
         }
         if (phase == RunPhase.PREPARE || !isRoundComplete() || !getRefusal().isEmpty()) {
@@ -260,6 +297,9 @@ final class RunControl {
             // The first staging round can then already count as slow.
             previousRoundMillis = elapsedMillis;
         }
+        if (replay != null && (phase == RunPhase.TRACE || phase == RunPhase.TRACE_AND_STAGE)) {
+            replay.convergence.tryConverge(elapsedMillis, false);
+        }
         if (phase == RunPhase.FENCE) {
             phase = RunPhase.PREPARE;
             cutoverTimestamp = replay != null
@@ -279,7 +319,7 @@ final class RunControl {
         boolean isShort = elapsedMillis <= (isShorter ? SHORT_ROUND_MILLIS : ACCEPTABLE_ROUND_MILLIS);
         boolean mayGetShorter = true;
         if (replay != null && !isRoundDisturbed()) {
-            mayGetShorter = replay.tryConverge(elapsedMillis, !isShort && !isShorter);
+            mayGetShorter = replay.convergence.tryConverge(elapsedMillis, !isShort && !isShorter);
         } else if (previousRoundMillis != Long.MAX_VALUE) {
             convergenceMillis += elapsedMillis;
             long minMillis = Math.min(elapsedMillis, previousRoundMillis);
@@ -292,7 +332,12 @@ final class RunControl {
             }
         }
         previousRoundMillis = elapsedMillis;
-        if (isShort || !mayGetShorter || convergenceMillis >= MAX_CONVERGENCE_MILLIS) {
+        if ((isShort || !mayGetShorter || convergenceMillis >= MAX_CONVERGENCE_MILLIS)
+                && (replay == null || replay.convergence.permitsFence(elapsedMillis, nowMillis))) {
+            if (replay != null && !mayGetShorter) {
+                // One long attempt holds the commands for less than a series of growing ones.
+                adaptTimeouts(elapsedMillis);
+            }
             boolean drains = setup.engine() != null && setup.engine().kind().replays();
             startRound(drains ? RunPhase.DRAIN : RunPhase.FENCE, createStamp.get(), nowMillis);
         } else {
@@ -301,11 +346,9 @@ final class RunControl {
     }
 
     /** Ends a drain or a pass, if that is due. Returns whether no further step is possible now. */
-    private boolean advanceReplay(ReplayControl control, long nowMillis) {
+    private boolean advanceReplay(ReplayControl control, boolean applying, long nowMillis) {
         List<RunReport> reports = streamReports().toList();
-        if (phase == RunPhase.STAGE && !isRoundDisturbed()) {
-            control.throttleIfOverdue(nowMillis - roundStartMillis, previousRoundMillis);
-        }
+        watchConvergence(control, reports, applying, nowMillis);
         if (phase == RunPhase.DRAIN) {
             drainComplete = reports.stream().allMatch(report -> report.settledRound() == round);
             if (drainComplete
@@ -341,12 +384,30 @@ final class RunControl {
                 return true;
             }
             PassDecision decision = control.findNextDecision(reports, attempt != null);
+            control.recordPass(reports, decision != null);
             if (decision != null) {
                 control.setDecision(decision);
                 return true;
             }
         }
         return false;
+    }
+
+    private void watchConvergence(ReplayControl control, List<RunReport> reports, boolean applying, long nowMillis) {
+        long frontierMillis = control.findFrontierMillis(reports);
+        boolean isDisturbed = isRoundDisturbed();
+        if (frontierMillis != 0) {
+            control.convergence.recordFrontier(
+                    frontierMillis,
+                    !isDisturbed && frontierMillis < Timestamps.getTimeMillis(control.getCutTimestamp()),
+                    nowMillis);
+        }
+        if (phase == RunPhase.STAGE && !isDisturbed) {
+            control.convergence.throttleIfOverdue(nowMillis - roundStartMillis, previousRoundMillis);
+        }
+        if (applying) {
+            control.convergence.renewThrottle(lastWork, nowMillis);
+        }
     }
 
     private boolean isRoundDisturbed() {
@@ -417,12 +478,11 @@ final class RunControl {
 
     /** Returns a number that changes with progress. Rounds that only lead to another abort are none. */
     long getProgress() {
-        return lastAbortCauses.isEmpty()
-                ? round
-                        + streamReports()
-                                .mapToLong(report -> report.activity().progress())
-                                .sum()
-                : 0;
+        return lastAbortCauses.isEmpty() ? round + countWork() : 0;
+    }
+
+    private long countWork() {
+        return streamReports().mapToLong(report -> report.activity().progress()).sum();
     }
 
     List<String> describeWaits() {

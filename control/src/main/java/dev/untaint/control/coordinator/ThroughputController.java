@@ -90,6 +90,7 @@ final class ThroughputController {
     private long updateMillis;
     private long logMillis;
     private double excessSeconds;
+    private long preventedRate;
     private double actualLatency;
     private double expectedLatency;
     private double attainableFraction = 1;
@@ -121,6 +122,11 @@ final class ThroughputController {
         if (nowMillis < outageEndMillis && !recentSamples.isEmpty()) {
             excessSeconds = Math.min(excessSeconds, recentSamples.getFirst().excessSeconds);
         }
+    }
+
+    /** Takes the requests per second that a replay's throttles prevent. No slower work would bring them back. */
+    void setPreventedRate(long requestsPerSecond) {
+        preventedRate = requestsPerSecond;
     }
 
     /** A new epoch starts a sweep, whose cost does not follow from that of the trace. */
@@ -176,12 +182,12 @@ final class ThroughputController {
                 Math.clamp(decay * actualLatency + actual.latencyMillis(), 0, MAX_CONCURRENCY_RATIO * expectedLatency);
         double baselineError =
                 BASELINE_DEVIATIONS / Math.sqrt(LiveLoad.MIN_BASELINE_MILLIS / 1e3 * load.baselineRate());
-        double demand = expected.requestCount()
+        double demand = Math.max(0, expected.requestCount() - preventedRate * seconds)
                 * Math.max(0, 1 - baselineError)
                 * attainableFraction
                 * Math.min(1, actualLatency / expectedLatency);
         return (demand - actual.requestCount())
-                / Math.max(load.baselineRate() * attainableFraction, MIN_MEASURABLE_RATE);
+                / Math.max((load.baselineRate() - preventedRate) * attainableFraction, MIN_MEASURABLE_RATE);
     }
 
     private void calibrateDemand(double lossSeconds, double seconds) {

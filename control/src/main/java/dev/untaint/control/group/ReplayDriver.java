@@ -13,6 +13,7 @@ import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.message.ControlMessage.RunSetup;
+import dev.untaint.protocol.message.ControlMessage.ThrottleWindow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -30,6 +31,7 @@ final class ReplayDriver implements TracingDriver {
 
     final BatchExchange exchange;
     final RevisionSender revisions;
+    final ThrottleLease throttles = new ThrottleLease();
     final ExecutorClient executors;
     private final GroupTerm term;
     private final String workName;
@@ -37,7 +39,6 @@ final class ReplayDriver implements TracingDriver {
     private final ReplayWorker worker;
     private final RevisionFeeds feeds;
     private final CallPacer pacer;
-    private final KeyThrottles throttles;
     private final Consumer<MemberBatch> onMemberChange;
     private final List<Integer> shardIds;
 
@@ -45,7 +46,6 @@ final class ReplayDriver implements TracingDriver {
     private ReplayOutput output = ReplayOutput.NONE;
     private Window window = Window.NONE;
     private Window processedWindow = Window.NONE;
-    private WorkShare lastShare = WorkShare.FULL;
     private String failure = "";
     private long callCount;
     private long callMillis;
@@ -53,23 +53,16 @@ final class ReplayDriver implements TracingDriver {
     private boolean hasNewChildren;
     private boolean released;
 
-    ReplayDriver(
-            GroupTerm term,
-            Stamp runId,
-            RunSetup setup,
-            TraceJob job,
-            KeyThrottles throttles,
-            Consumer<MemberBatch> onMemberChange) {
+    ReplayDriver(GroupTerm term, Stamp runId, RunSetup setup, TraceJob job, Consumer<MemberBatch> onMemberChange) {
         this.term = term;
         workName = TracingDriver.formatWorkName(setup);
-        this.throttles = throttles;
         this.onMemberChange = onMemberChange;
         memory = term.node.tracerBudget().createReservation();
         term.tracerDrivers.add(this);
         worker = new ReplayWorker(term, runId, setup, job, memory);
         exchange = new BatchExchange(term.node, runId, setup.leaders());
         revisions = new RevisionSender(term, runId);
-        feeds = new RevisionFeeds(term, setup.epoch(), runId, revisions::getDurableChunkCount, throttles);
+        feeds = new RevisionFeeds(term, setup.epoch(), runId, revisions::getDurableChunkCount);
         pacer = new CallPacer(term);
         executors = new ExecutorClient(term, runId);
         GroupLayout layout = term.state.getLayout();
@@ -137,10 +130,6 @@ final class ReplayDriver implements TracingDriver {
         return output;
     }
 
-    WorkShare getShare() {
-        return lastShare;
-    }
-
     Window getWindow() {
         return window;
     }
@@ -176,9 +165,11 @@ final class ReplayDriver implements TracingDriver {
 
     @Override
     public void advance(Collection<ShardSession> sessions, boolean closureFinal, WorkShare share) {
-        lastShare = share;
         feeds.advance(sessions, closureFinal, share);
         executors.sendMessages(share);
+        if (!closureFinal && !running && !released) {
+            planThrottlesIfNeeded();
+        }
         if (!closureFinal
                 && !running
                 && !released
@@ -187,6 +178,27 @@ final class ReplayDriver implements TracingDriver {
                 && !pacer.isPausing(share, output.lingerMillis())) {
             startCallIfNeeded();
         }
+    }
+
+    /** It is no call of the engine, since it must not count as progress. */
+    private void planThrottlesIfNeeded() {
+        ThrottleWindow throttleWindow = throttles.pollWindow();
+        if (throttleWindow != null) {
+            running = true;
+            term.submitRead(
+                    () -> worker.planThrottles(throttleWindow),
+                    throttling -> {
+                        running = false;
+                        throttles.setThrottling(throttling);
+                        term.loop.requestRun();
+                    },
+                    this::onError);
+        }
+    }
+
+    private void onError(RuntimeException error) {
+        refuse("the replay engine of log group " + term.node.getGroup() + " failed: " + error);
+        throw error;
     }
 
     private void startCallIfNeeded() {
@@ -213,10 +225,7 @@ final class ReplayDriver implements TracingDriver {
         markedIds.clear();
         running = true;
         pacer.onCallStarted();
-        term.submitRead(() -> worker.advance(input), result -> onResult(started, result), error -> {
-            refuse("the replay engine of log group " + term.node.getGroup() + " failed: " + error);
-            throw error;
-        });
+        term.submitRead(() -> worker.advance(input), result -> onResult(started, result), this::onError);
     }
 
     private void onResult(Window processed, ReplayWorker.Result result) {
@@ -235,7 +244,6 @@ final class ReplayDriver implements TracingDriver {
         output.batches().forEach(batch -> exchange.addBatch(batch, processed.round, processed.decision.sequence()));
         result.revisionChunks().forEach(chunk -> revisions.addChunk(chunk.shardId(), chunk.items()));
         hasNewChildren |= output.revisions().stream().anyMatch(EncodedRevision::hasNewChild);
-        output.tailWrites().forEach(writes -> throttles.addWrites(writes.shardId(), writes.key(), writes.stepCount()));
         output.tasks().forEach(executors::addTask);
         output.memberChanges().forEach(onMemberChange);
         term.loop.requestRun();

@@ -4,6 +4,7 @@ import dev.untaint.analysis.history.StreamState;
 import dev.untaint.analysis.replay.job.ReplayOutput;
 import dev.untaint.analysis.trace.closure.TraceOutput;
 import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.model.repair.EngineRun;
 import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.MemberBatch;
@@ -32,7 +33,6 @@ final class ReplayRun extends TraceRun {
     private final long targetRepairId;
     private final ReplayDriver driver;
     private final Collection<ShardSession> shards;
-    private final KeyThrottles throttles = new KeyThrottles();
     private final List<MemberBatch> members = new ArrayList<>();
     private @Nullable Closure completeClosure;
     private long roundOwnerDigest;
@@ -49,12 +49,7 @@ final class ReplayRun extends TraceRun {
         this.shards = shards;
         engineSetup = Objects.requireNonNull(setup.engine());
         driver = new ReplayDriver(
-                term,
-                directive.id(),
-                setup,
-                createJob(term.state.getClosures(), coveredFromMillis),
-                throttles,
-                batch -> {
+                term, directive.id(), setup, createJob(term.state.getClosures(), coveredFromMillis), batch -> {
                     addMemberChange(batch);
                     batch.applyTo(members);
                 });
@@ -168,10 +163,18 @@ final class ReplayRun extends TraceRun {
 
     /** Returns {@code other} with what this run needs of the shard. */
     StreamMessage.ReplayDirective extendDirective(int shardId, StreamMessage.ReplayDirective other) {
+        List<CommandThrottle> throttles = getThrottling().throttles().stream()
+                .filter(throttle -> throttle.service()
+                        .equals(term.state
+                                .getLayout()
+                                .getTopology()
+                                .getShard(shardId)
+                                .service()))
+                .toList();
         return new StreamMessage.ReplayDirective(
                 Math.max(other.cutTimestamp(), getEngineDirective().cutTimestamp()),
                 isDraining() ? getDirective().attempt() : other.drain(),
-                isStaging() ? throttles.listThrottles(shardId, term.node.getMonotonicMillis()) : other.throttles());
+                throttles.isEmpty() ? other.throttles() : throttles);
     }
 
     @Override
@@ -200,7 +203,6 @@ final class ReplayRun extends TraceRun {
         long cutTimestamp = getEngineDirective().cutTimestamp();
         if (!isRoundStarted() && tryStartRound(sessions)) {
             roundOwnerDigest = digestOwners();
-            throttles.startRound(driver.getShare(), term.node.getMonotonicMillis());
             driver.setWindow(new ReplayDriver.Window(
                     getDirective().round(), term.state.getHistory().getEndOffset(), cutTimestamp, decision));
         } else {
@@ -210,10 +212,7 @@ final class ReplayRun extends TraceRun {
             driver.setWindow(new ReplayDriver.Window(
                     window.round(), window.endOffset(), takesCut ? cutTimestamp : window.cutTimestamp(), decision));
         }
-        if (isRoundStarted()) {
-            throttles.setLevel(getEngineDirective().throttleLevel());
-        }
-        throttles.recordProgress(driver.getCallCount(), term.node.getMonotonicMillis());
+        driver.throttles.setWindow(getEngineDirective().throttleWindow(), term.node.getMonotonicMillis());
         driver.exchange.sendMessages();
         driver.revisions.sendChunks();
         saveMemberChanges(memberChanges.size());
@@ -259,7 +258,12 @@ final class ReplayRun extends TraceRun {
                 driver.getOutput().pass(),
                 roundOwnerDigest != digestOwners(),
                 driver.executors.listCodeStops(),
-                driver.getOutput().progress());
+                driver.getOutput().progress(),
+                getThrottling());
+    }
+
+    private ControlMessage.Throttling getThrottling() {
+        return driver.throttles.getThrottling(term.node.getMonotonicMillis());
     }
 
     /** Returns a number that changes when a shard fails or gets another owner. */

@@ -18,6 +18,8 @@ import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.Background;
 import dev.untaint.protocol.message.ControlMessage.RunSetup;
+import dev.untaint.protocol.message.ControlMessage.ThrottleWindow;
+import dev.untaint.protocol.message.ControlMessage.Throttling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,7 @@ final class ReplayWorker {
 
     private final List<Closure> closures;
 
+    private final ThrottlePlanner throttlePlanner = new ThrottlePlanner();
     private @Nullable ReplayEngine engine;
     private boolean closed;
 
@@ -72,6 +75,12 @@ final class ReplayWorker {
         }
         ReplayOutput output = engine.advance(input);
         return new Result(output, encodeRevisions(output.revisions()));
+    }
+
+    synchronized Throttling planThrottles(ThrottleWindow window) {
+        return engine == null
+                ? Throttling.NONE
+                : throttlePlanner.planThrottles(engine.sampleCommands(window.fromMillis(), window.toMillis()), window);
     }
 
     /** Only between calls of {@link #advance}. */

@@ -19,9 +19,7 @@ import dev.untaint.model.topology.Topology;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +35,9 @@ final class RevisionCursor {
     /**
      * The next chunks of the feed.
      *
-     * @param callCounts the revised calls, by key
      * @param isLast the history has no further revision
      */
-    record Page(List<byte[]> chunks, Map<String, Integer> callCounts, boolean isLast) {}
+    record Page(List<byte[]> chunks, boolean isLast) {}
 
     private final Topology topology;
     private final Stamp runId;
@@ -67,12 +64,10 @@ final class RevisionCursor {
 
     Page readPage(HistoryReader reader, long endOffset) {
         List<byte[]> chunks = new ArrayList<>();
-        Map<String, Integer> callCounts = new LinkedHashMap<>();
         pageBytes = 0;
         boolean isLast =
                 RevisionLog.visitShard(reader, topology, runId, shard.id(), nextOffset, endOffset, (offset, record) -> {
                     KeyRevision revision = KeyRevision.decode(record.revision());
-                    callCounts.merge(record.key(), revision.calls().size(), Integer::sum);
                     for (FeedItem item : revision.toFeedItems(record.key())) {
                         if (committed == null || !isApplied(item, committed, reader, endOffset)) {
                             addItem(item, chunks);
@@ -84,7 +79,7 @@ final class RevisionCursor {
                 });
         nextOffset = isLast ? endOffset : nextOffset;
         finishChunk(chunks);
-        return new Page(chunks, callCounts, isLast);
+        return new Page(chunks, isLast);
     }
 
     private void addItem(FeedItem item, List<byte[]> chunks) {

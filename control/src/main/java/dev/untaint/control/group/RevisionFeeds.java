@@ -24,7 +24,6 @@ final class RevisionFeeds implements RunDriver {
     private final int epoch;
     private final Stamp runId;
     private final IntToLongFunction durableChunkCounts;
-    private final KeyThrottles throttles;
 
     /** By shard: the last task. Its feed has all of {@code chunkCount} chunks of revisions, if its cursor has ended. */
     private final Map<Integer, Task> lastTasks = new HashMap<>();
@@ -35,13 +34,11 @@ final class RevisionFeeds implements RunDriver {
     private boolean running;
 
     /** {@code durableChunkCounts} returns, for a shard id, a number that grows when revisions become durable. */
-    RevisionFeeds(
-            GroupTerm term, int epoch, Stamp runId, IntToLongFunction durableChunkCounts, KeyThrottles throttles) {
+    RevisionFeeds(GroupTerm term, int epoch, Stamp runId, IntToLongFunction durableChunkCounts) {
         this.term = term;
         this.epoch = epoch;
         this.runId = runId;
         this.durableChunkCounts = durableChunkCounts;
-        this.throttles = throttles;
     }
 
     /** Creates the driver of a prepared or committed repair whose run has ended. */
@@ -49,7 +46,7 @@ final class RevisionFeeds implements RunDriver {
         EngineRun run = closure.engineRun();
         return run == null || !run.hasRevisions()
                 ? TracerDriver.createFrozen(term, closure.withoutRestored())
-                : new RevisionFeeds(term, closure.epoch(), run.id(), _ -> 0, new KeyThrottles());
+                : new RevisionFeeds(term, closure.epoch(), run.id(), _ -> 0);
     }
 
     @Override
@@ -142,7 +139,6 @@ final class RevisionFeeds implements RunDriver {
     private void addPage(Task task, RevisionCursor.Page page) {
         int shardId = task.cursor.getShardId();
         page.chunks().forEach(task.feed::addChunk);
-        page.callCounts().forEach((key, count) -> throttles.addCalls(shardId, key, count));
         task.feed.setComplete(page.isLast() && task.chunkCount == durableChunkCounts.applyAsLong(shardId));
     }
 }

@@ -12,7 +12,6 @@ import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.RunReport;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReplayControlTest {
@@ -73,39 +72,6 @@ class ReplayControlTest {
     }
 
     @Test
-    void repeatedSlowRoundsRaiseTheThrottleUntilItCannotHelp() {
-        assertThat(control.tryConverge(1_000, true)).isTrue();
-        assertThat(control.createDirective(0).throttleLevel()).isZero();
-        assertThat(control.tryConverge(1_000, true)).isTrue();
-        assertThat(control.createDirective(0).throttleLevel()).isEqualTo(1);
-        assertThat(IntStream.range(0, 100).allMatch(_ -> control.tryConverge(1_000, true)))
-                .isFalse();
-    }
-
-    @Test
-    void roundThatOutlastsThePreviousOneIsThrottledOnceBeforeItsEnd() {
-        control.throttleIfOverdue(4_000, 5_000);
-        assertThat(control.createDirective(0).throttleLevel()).isZero();
-        control.throttleIfOverdue(6_000, 5_000);
-        control.throttleIfOverdue(30_000, 5_000);
-        assertThat(control.createDirective(0).throttleLevel()).isEqualTo(1);
-
-        assertThat(control.tryConverge(30_000, true)).isTrue();
-        control.throttleIfOverdue(40_000, 30_000);
-        assertThat(control.tryConverge(40_000, true)).isTrue();
-        assertThat(control.createDirective(0).throttleLevel())
-                .as("after the round with the backlog")
-                .isEqualTo(1);
-    }
-
-    @Test
-    void roundsThatOnlyLatencyKeepsLongAreThrottledOnce() {
-        assertThat(IntStream.range(0, 10).allMatch(_ -> control.tryConverge(400, true)))
-                .isFalse();
-        assertThat(control.createDirective(0).throttleLevel()).isEqualTo(1);
-    }
-
-    @Test
     void fencedRoundIsQuiescentOnlyWithTheCutoverTimestamp() {
         List<RunReport> reports = List.of(createReport(1, new long[1], new long[1], PassState.NO_STOPS));
 
@@ -138,7 +104,8 @@ class ReplayControlTest {
                         pass,
                         false,
                         List.of(),
-                        null),
+                        null,
+                        ControlMessage.Throttling.NONE),
                 false);
     }
 }

@@ -5,6 +5,7 @@ import dev.untaint.model.codec.Tag;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.repair.Clearance;
+import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.model.repair.ContainmentScope;
 import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.LiveLoad;
@@ -81,10 +82,28 @@ public sealed interface ControlMessage extends Message {
      *
      * @param cutTimestamp a round without an attempt covers every step up to it
      * @param decision the last one of the run
-     * @param throttleLevel each increase halves the commands on the keys with the most calls to run again
+     * @param throttleWindow present once the replay has fallen behind the live traffic
      * @param completeRound the last round that all groups have completed, or 0
      */
-    record EngineDirective(long cutTimestamp, PassDecision decision, int throttleLevel, long completeRound) {}
+    record EngineDirective(
+            long cutTimestamp,
+            PassDecision decision,
+            @Nullable ThrottleWindow throttleWindow,
+            long completeRound) {}
+
+    /**
+     * The period of the history from which each group derives its throttles. They expire unless another one follows.
+     *
+     * @param elapsedMillis the time that the replay has taken for that period
+     * @param level each increase halves the throttled requests
+     * @param includesMixed a handler may be throttled although its changed requests cannot be told from the others
+     */
+    record ThrottleWindow(long fromMillis, long toMillis, long elapsedMillis, int level, boolean includesMixed) {}
+
+    /** The throttles of one group, and about how many of the clients' requests they prevent. */
+    record Throttling(List<CommandThrottle> throttles, long preventedPerSecond) {
+        public static final Throttling NONE = new Throttling(List.of(), 0);
+    }
 
     /**
      * A run belongs to one leader of each group, and ends when any of them changes. The next run of the
@@ -193,7 +212,8 @@ public sealed interface ControlMessage extends Message {
             PassState pass,
             boolean hasShardFailed,
             List<CodeStop> codeStops,
-            @Nullable ReplayProgress progress) {}
+            @Nullable ReplayProgress progress,
+            Throttling throttling) {}
 
     /**
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.

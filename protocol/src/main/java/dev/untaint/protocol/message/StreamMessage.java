@@ -14,6 +14,7 @@ import dev.untaint.model.record.StreamPage;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.repair.Clearance;
+import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.model.repair.Evaluation;
 import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.repair.Finding;
@@ -280,12 +281,9 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param cutTimestamp every further step must have a later timestamp
      * @param drain the attempt for which the shard must start no command or child request
      */
-    record ReplayDirective(long cutTimestamp, @Nullable Stamp drain, List<KeyThrottle> throttles) {
+    record ReplayDirective(long cutTimestamp, @Nullable Stamp drain, List<CommandThrottle> throttles) {
         public static final ReplayDirective NONE = new ReplayDirective(0, null, List.of());
     }
-
-    /** Limits the calls that commands make on a key. */
-    record KeyThrottle(String key, int callsPerSecond) {}
 
     /**
      * How far a shard follows a {@link ReplayDirective}.

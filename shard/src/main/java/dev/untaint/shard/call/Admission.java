@@ -190,7 +190,7 @@ public final class Admission {
             parked.add(call);
         } else if (!call.query && (session.isBacklogFull() || session.clock.isAheadOfTime(nowMillis))) {
             parked.add(call);
-        } else if (parts.replayGate.throttlesCall(call, nowMillis)) {
+        } else if (parts.replayGate.throttles.delaysCall(call, nowMillis)) {
             parked.add(call);
         } else if (call.cause != null && call.request.id() == Ids.NONE && call.causeEpoch < epoch) {
             startCauseLookup(call, call.cause);
@@ -317,7 +317,7 @@ public final class Admission {
             parked.add(call);
         } else {
             key.locked = true;
-            parts.replayGate.onAdmitted(call, nowMillis);
+            parts.replayGate.throttles.onAdmitted(call, nowMillis);
             parts.holds.endHold(call);
             ActiveStep step = new ActiveStep(parts, call, key, nowMillis);
             if (!call.query) {

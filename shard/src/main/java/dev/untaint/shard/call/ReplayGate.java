@@ -1,12 +1,9 @@
 package dev.untaint.shard.call;
 
 import dev.untaint.model.id.Stamp;
-import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamMessage.ReplayDirective;
 import dev.untaint.protocol.message.StreamMessage.ReplayStatus;
 import dev.untaint.shard.stream.SessionScope;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,23 +13,15 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A <b>cut</b> gives every further step a later timestamp, so that a round knows all steps up to it.
  *   <li>A <b>drain</b> holds new commands and child requests, so that the fence finds few running ones to abort.
- *   <li>A <b>throttle</b> limits the commands on a key that is written faster than it is replayed.
+ *   <li>A <b>throttle</b> limits the requests that arrive faster than they are replayed.
  * </ul>
  */
 public final class ReplayGate {
     private static final long POLL_MILLIS = 1;
 
-    /** A throttled key saves up its unused calls for this long, since parked calls are checked only at intervals. */
-    private static final long BURST_MILLIS = 50;
-
-    private static final class Throttle {
-        double intervalMillis;
-        double nextCallMillis = Double.NEGATIVE_INFINITY;
-    }
-
+    public final CommandThrottles throttles = new CommandThrottles();
     private final CallComponents parts;
     private final SessionScope session;
-    private final Map<String, Throttle> throttles = new HashMap<>();
     private ReplayDirective directive = ReplayDirective.NONE;
     private long cutTimestamp;
     private long cutPosition;
@@ -52,15 +41,7 @@ public final class ReplayGate {
             session.stream.flush();
         }
         if (!next.throttles().equals(directive.throttles())) {
-            throttles
-                    .keySet()
-                    .retainAll(next.throttles().stream()
-                            .map(StreamMessage.KeyThrottle::key)
-                            .toList());
-            for (StreamMessage.KeyThrottle limit : next.throttles()) {
-                throttles.computeIfAbsent(limit.key(), _ -> new Throttle()).intervalMillis =
-                        1_000.0 / limit.callsPerSecond();
-            }
+            throttles.setThrottles(next.throttles());
         }
         if ((directive.drain() != null && next.drain() == null)
                 || !next.throttles().equals(directive.throttles())) {
@@ -78,33 +59,17 @@ public final class ReplayGate {
                 cutPosition,
                 session.clock.getTimestamp(),
                 drainedAttempt,
-                directive.drain() != null || !throttles.isEmpty());
+                directive.drain() != null || !directive.throttles().isEmpty());
     }
 
     /** Returns whether the next step of {@code call} would start a request during a drain. */
     boolean holdsCall(Call call) {
-        return directive.drain() != null
-                && isCommandRoot(call)
-                && call.stepCount == 0
-                && (call.attempt == null || call.attempt.entry == null);
+        return directive.drain() != null && startsRequest(call);
     }
 
-    boolean throttlesCall(Call call, long nowMillis) {
-        Throttle throttle = findThrottle(call);
-        return throttle != null && nowMillis < throttle.nextCallMillis;
-    }
-
-    /** The next step of {@code call} is about to start. */
-    void onAdmitted(Call call, long nowMillis) {
-        Throttle throttle = findThrottle(call);
-        if (throttle != null) {
-            throttle.nextCallMillis =
-                    Math.max(throttle.nextCallMillis, (double) (nowMillis - BURST_MILLIS)) + throttle.intervalMillis;
-        }
-    }
-
-    private @Nullable Throttle findThrottle(Call call) {
-        return throttles.isEmpty() || call.query || call.stepCount > 0 ? null : throttles.get(call.key);
+    /** Returns whether the next step of {@code call} would start a command or a child request. */
+    static boolean startsRequest(Call call) {
+        return isCommandRoot(call) && call.stepCount == 0 && (call.attempt == null || call.attempt.entry == null);
     }
 
     private static boolean isCommandRoot(Call call) {

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * The result of one bounded call of the engine.
  *
  * @param memberChanges of all groups, for {@link MemberBatch#applyTo}. They are complete when all engines are idle.
- * @param tailWrites of the records that this call has taken from the tail, for the keys that the engine has loaded
  * @param runnable the engine has more work, even without new input
  * @param lingerMillis the next call should start at least this long after this one did, so that it has more input
  * @param idle all input is processed, and no task is outstanding. Only revisions may be left. The following
@@ -29,7 +28,6 @@ public record ReplayOutput(
         List<ExecutorPayload> tasks,
         List<EncodedRevision> revisions,
         List<MemberBatch> memberChanges,
-        List<KeyWrites> tailWrites,
         boolean runnable,
         long lingerMillis,
         boolean idle,
@@ -48,7 +46,6 @@ public record ReplayOutput(
     /** Returns an output that has nothing but {@code refusal}. */
     public static ReplayOutput createRefusal(String refusal) {
         return new ReplayOutput(
-                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),

@@ -64,6 +64,7 @@ public final class RepairStatusJson {
                     .put("planned_reruns", plan.counts().getRerunRequests());
         }
         List<String> warnings = new ArrayList<>(activityWarnings);
+        warnings.addAll(ReplayLagWarnings.listWarnings(status.replayLag()));
         SelectorResolver.describeDefaultStart(repair.selector()).ifPresent(warnings::add);
         SelectorResolver.describeHandlerExclusion(repair.selector()).ifPresent(warnings::add);
         if (status.counts().countFindings(Finding.Kind.LOST_REPLAYS) > 0) {

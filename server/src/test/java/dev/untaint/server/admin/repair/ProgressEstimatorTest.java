@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.repair.ReplayLag;
 import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.selector.Selector;
@@ -30,7 +31,14 @@ class ProgressEstimatorTest {
     private static RepairStatus createReplay(long reachedMillis) {
         var progress = new ReplayProgress(1_000, reachedMillis, 2_000, null);
         return new RepairStatus(
-                createSweep(0).repair(), RepairStatus.Phase.TRACING, List.of(), TraceCounts.ZERO, 0, 0, progress);
+                createSweep(0).repair(),
+                RepairStatus.Phase.TRACING,
+                List.of(),
+                TraceCounts.ZERO,
+                0,
+                0,
+                progress,
+                ReplayLag.NONE);
     }
 
     private static RepairStatus createSweep(long sweptFields) {
