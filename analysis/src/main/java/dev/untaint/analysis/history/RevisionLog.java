@@ -59,9 +59,10 @@ public final class RevisionLog {
     }
 
     /** Visits all revisions of a run that the group holds. Those of one key are in order, but not adjacent. */
-    public static void visitRun(HistoryReader reader, Topology topology, Stamp runId, long endOffset, Visitor visitor) {
+    public static void visitRun(
+            HistoryReader reader, Topology topology, EngineRun run, long endOffset, Visitor visitor) {
         for (ShardInfo shard : topology.getShards()) {
-            if (!visitShard(reader, topology, runId, shard.id(), 0, endOffset, visitor)) {
+            if (!visitShard(reader, topology, run.getRevisionRunId(shard.id()), shard.id(), 0, endOffset, visitor)) {
                 return;
             }
         }
@@ -106,7 +107,7 @@ public final class RevisionLog {
             if (run != null
                     && closure.epoch() == record.epoch()
                     && (!(record instanceof StreamRecord.Revised revised)
-                            || revised.runId().equals(run.id()))) {
+                            || revised.runId().equals(run.getRevisionRunId(revised.shardId())))) {
                 return true;
             }
         }

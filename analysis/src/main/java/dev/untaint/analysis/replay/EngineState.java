@@ -20,6 +20,7 @@ import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.ReplayCounts;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.PassState;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.spill.MemoryBudget;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ final class EngineState {
     private final Partitions partitions;
     private final Passes passes;
     private final RequestLoader loader;
-    private final PeerLinks peers;
+    private final PeerMessages peers;
     private final ExecutorTasks tasks = new ExecutorTasks();
     private final ProgressTracker progress = new ProgressTracker();
     private final TimeWindow window;
@@ -76,13 +77,19 @@ final class EngineState {
         partitions = new Partitions(context, requests, workers, limits.cacheBytes());
         passes = new Passes(context, requests, partitions);
         loader = new RequestLoader(context, requests, partitions, passes);
-        peers = new PeerLinks(context.job.group(), context.topology.getGroupCount());
+        peers = new PeerMessages(context, requests, partitions, (message, group) -> onBroadcast(group, message));
         window = new TimeWindow(context.job.group(), context.topology.getGroupCount(), limits.sliceWork());
     }
 
     ReplayOutput advance(ReplayInput input) {
         refuseUnlessEmpty(context.job.setup().kind().hasTarget() ? "" : Refusals.checkSelector(context.job.trace()));
+        boolean hasReplacedEngine = peers.setView(input.engines());
         passes.applyDecision(input.decision(), this::broadcast, this::onRequestChanged);
+        if (hasReplacedEngine && peers.isRecovering()) {
+            passes.invalidateEndedPasses();
+        } else if (hasReplacedEngine) {
+            window.resetPublishedLimit();
+        }
         targetOffset = input.endOffset();
         if (context.endOffset < 0 && targetOffset >= 0) {
             context.endOffset = targetOffset;
@@ -95,8 +102,7 @@ final class EngineState {
             context.cutTimestamp = input.cutTimestamp();
             partitions.all.forEach(partition -> partition.calls.onCutMoved());
         }
-        input.batches()
-                .forEach(batch -> peers.splitBatch(batch, partitions, message -> onBroadcast(batch.group(), message)));
+        input.batches().forEach(peers::takeBatch);
         input.markedIds().forEach(id -> broadcast(new EngineMessage.Join(id, Removal.MARKED)));
         input.results().forEach(result -> tasks.onResult(result, context.memory));
         context.memory.resetOutput();
@@ -109,11 +115,16 @@ final class EngineState {
 
     private boolean isRunnable() {
         window.setOldestTimestamp(Math.min(findFirstTimestamp(), findOldestCallTimestamp()));
+        if (peers.isReleasing()) {
+            return peers.canTransfer();
+        }
         return targetOffset >= 0
-                && (loader.isSearchingMarked()
+                && (peers.canTransfer()
+                        || loader.isSearchingMarked()
                         || context.endOffset < targetOffset
                         || hasRoundWork()
                         || canMoveWindow()
+                        || peers.canStartRelease()
                         || (isQuiescent()
                                 && (!orphansChecked || (hasUnpublishedRevisions() && !isRevisionQueueFull()))));
     }
@@ -127,7 +138,9 @@ final class EngineState {
     }
 
     private long runPhase() {
-        if (loader.isSearchingMarked()) {
+        if (peers.canTransfer()) {
+            return peers.transferMessages();
+        } else if (loader.isSearchingMarked()) {
             return loader.searchMarked(this::broadcast);
         } else if (context.endOffset < targetOffset) {
             long work = loader.scanTail(targetOffset, limits.maxTailRecords(), this::broadcast);
@@ -137,6 +150,9 @@ final class EngineState {
             return work + runRound();
         } else if (hasRoundWork()) {
             return runRound();
+        } else if (peers.canStartRelease()) {
+            peers.startRelease();
+            return 0;
         } else if (canMoveWindow()) {
             window.addSlice(findFirstTimestamp());
             return runRound();
@@ -152,7 +168,10 @@ final class EngineState {
     }
 
     private boolean hasRoundWork() {
-        return loader.hasLookups() || loader.getCandidateTimestamp() <= getFoldLimit() || estimateRoundWork() > 0;
+        return loader.hasLookups()
+                || loader.getCandidateTimestamp() <= getFoldLimit()
+                || peers.hasLoggedMessages(getFoldLimit())
+                || estimateRoundWork() > 0;
     }
 
     private long estimateRoundWork() {
@@ -167,7 +186,7 @@ final class EngineState {
     }
 
     private boolean isSaturated() {
-        return countOutstandingItems() >= limits.maxOutstandingItems() || isBackedUp();
+        return countOutstandingItems() >= limits.maxOutstandingItems() || isBackedUp() || peers.isLoading();
     }
 
     /**
@@ -176,7 +195,7 @@ final class EngineState {
      */
     private boolean isBackedUp() {
         long taskBytes = tasks.getByteCount() + tasks.getItemCount() * context.memory.getExpectedResultBytes();
-        return Math.max(taskBytes, peers.countUntakenBytes()) >= context.memory.getMaxOutputBytes()
+        return Math.max(taskBytes, peers.links.countUntakenBytes()) >= context.memory.getMaxOutputBytes()
                 || isRevisionQueueFull();
     }
 
@@ -204,7 +223,7 @@ final class EngineState {
 
     private long findFirstTimestamp() {
         return Math.min(
-                loader.getCandidateTimestamp(),
+                Math.min(loader.getCandidateTimestamp(), peers.getFirstTimestamp()),
                 partitions.findMin(partition -> partition.scope.fields.getFirstTimestamp()));
     }
 
@@ -216,11 +235,12 @@ final class EngineState {
     }
 
     private long runRound() {
+        peers.deliverLoggedMessages(getFoldLimit());
         loader.takeCandidates(getFoldLimit(), this::onRequestChanged);
         long[] changedIds = loader.hasLookups() ? loader.runLookups() : new long[0];
         deliverMessages();
         partitions.preloadLargestInbox();
-        long maxTimestamp = getFoldLimit();
+        long maxTimestamp = Math.min(getFoldLimit(), peers.getFirstTimestamp());
         // Pages spill only from the next round on, so one round may use just a small part of the budget.
         long partitionWork = isBackedUp()
                 ? 0
@@ -298,7 +318,10 @@ final class EngineState {
     }
 
     private long getSharedBytes() {
-        return requests.getAllocatedBytes() + context.getAllocatedBytes() + 2 * tasks.getByteCount();
+        return requests.getAllocatedBytes()
+                + context.getAllocatedBytes()
+                + peers.getAllocatedBytes()
+                + 2 * tasks.getByteCount();
     }
 
     long getExecutionCount() {
@@ -338,13 +361,18 @@ final class EngineState {
         }
         List<EncodedRevision> revisions = partitions.drainRevisions(readyShards);
         boolean runnable = isRunnable();
-        boolean idle = targetOffset >= 0 && !runnable && isQuiescent() && !hasUnpublishedRevisions();
+        boolean idle = targetOffset >= 0
+                && !runnable
+                && isQuiescent()
+                && !hasUnpublishedRevisions()
+                && !peers.isRecovering()
+                && !peers.isTransferring();
         EngineMessage.WindowLimit limit =
                 targetOffset < 0 || loader.isSearchingMarked() || (loader.hasLookups() && !window.hasPublished())
                         ? null
                         : window.updateLimit(findFirstTimestamp(), isSaturated());
         if (limit != null) {
-            peers.broadcast(limit);
+            peers.broadcastLimit(limit);
         }
         loader.retention.drainFound().forEach(batch -> peers.broadcast(new EngineMessage.StartTimes(batch)));
 
@@ -352,7 +380,7 @@ final class EngineState {
         BitSet shardsWithWork = new BitSet();
         partitions.all.forEach(partition -> shardsWithWork.or(partition.queue.shardsWithWork));
         return new ReplayOutput(
-                peers.drainBatches(),
+                peers.links.drainBatches(),
                 newTasks,
                 revisions,
                 // An engine with few keys is idle between any two batches, and would save every tentative change.
@@ -365,10 +393,21 @@ final class EngineState {
                 findFirstOffset(),
                 idle ? listBases() : null,
                 idle ? passes.createState() : PassState.NO_STOPS,
+                getRecoveryState(runnable, idle),
                 createCounts(idle),
                 progress.createProgress(window.findOldestOfAll(), context.cutTimestamp),
                 "",
                 Refusals.checkRetention(context.job.trace(), loader.retention));
+    }
+
+    private RecoveryState getRecoveryState(boolean isRunnable, boolean isIdle) {
+        if (peers.isRecovering()) {
+            boolean isBlocked = targetOffset >= 0 && !isRunnable && !isSaturated() && countOutstandingItems() == 0;
+            return isBlocked ? RecoveryState.BLOCKED : RecoveryState.COMPUTING;
+        }
+        return isIdle && partitions.all.stream().anyMatch(partition -> partition.calls.hasUnconfirmedCallee())
+                ? RecoveryState.UNCONFIRMED
+                : RecoveryState.NONE;
     }
 
     /** A chain must not be delayed. With many calls in progress, each output wakes most groups and shards. */

@@ -44,7 +44,7 @@ final class LostRepairs {
             }
             // No index leads to a member's call that has only a revision.
             RevisionLog.visitRun(
-                    context.history.createReader(), context.topology, run.id(), context.endOffset, (_, revised) -> {
+                    context.history.createReader(), context.topology, run, context.endOffset, (_, revised) -> {
                         String service =
                                 context.topology.getShard(revised.shardId()).service();
                         for (CallRevision call :

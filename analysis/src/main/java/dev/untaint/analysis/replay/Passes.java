@@ -86,6 +86,11 @@ final class Passes {
         }
     }
 
+    /** The stops and end offsets of the passes so far are lost with this engine's predecessor. */
+    void invalidateEndedPasses() {
+        invalidPass = sequence > 0 ? PassDecision.NONE.getNextPass() : invalidPass;
+    }
+
     void addLastStop(EngineMessage.LastStop stop) {
         lastStops.merge(stop.pass(), stop.timestamp(), Math::max);
     }
@@ -106,7 +111,8 @@ final class Passes {
         if (join == null || join.pass() == 0) {
             return;
         }
-        long passEndOffset = Objects.requireNonNull(endOffsets.get(join.pass()));
+        // A pass that has ended before this engine started is invalid already.
+        long passEndOffset = endOffsets.getOrDefault(join.pass(), Long.MAX_VALUE);
         if (record.offset >= passEndOffset
                 && (endsProvisionalStop(record, join) || supersedesAttempt(record, passEndOffset, reader))) {
             synchronized (this) {

@@ -7,7 +7,7 @@ import dev.untaint.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Builds and splits the batches between this engine and the others. The engine's thread calls it.
@@ -15,9 +15,19 @@ import java.util.function.Consumer;
  * <pre>
  * for each message: the slot of its key or of broadcasts (1 byte), length, {@link EngineMessage}
  * for a receipt: RECEIPT_SLOT, the bytes of the receiver's batches that the sender has taken since its last receipt
+ * in a recovery: one of the other slots above that of broadcasts, length, content
  * </pre>
  */
 final class PeerLinks {
+    /** A broadcast of the receiver's predecessor. */
+    static final int INHERITED_SLOT = Partition.BROADCAST_SLOT + 2;
+
+    /** The receiver has got all that the sender has sent to its predecessor. */
+    static final int END_OF_LOG_SLOT = Partition.BROADCAST_SLOT + 3;
+
+    /** The sender has sent all messages that it has withheld during its recovery. */
+    static final int END_OF_RELEASE_SLOT = Partition.BROADCAST_SLOT + 4;
+
     private static final int FULL_BATCH_BYTES = 512 << 10;
 
     private static final int RECEIPT_SLOT = Partition.BROADCAST_SLOT + 1;
@@ -25,7 +35,6 @@ final class PeerLinks {
     /** An engine sends a receipt for this much, so that small batches need none. */
     private static final int RECEIPT_BYTES = 64 << 10;
 
-    private final int ownGroup;
     private final ByteWriter[] writers;
 
     /** By group: what has been sent to it, and what has been taken from it, without a receipt. */
@@ -34,34 +43,22 @@ final class PeerLinks {
     private final long[] takenBytes;
     private List<PeerBatch> batches = new ArrayList<>();
 
-    PeerLinks(int ownGroup, int groupCount) {
-        this.ownGroup = ownGroup;
+    PeerLinks(int groupCount) {
         sentBytes = new long[groupCount];
         takenBytes = new long[groupCount];
         writers = new ByteWriter[groupCount];
         Arrays.setAll(writers, _ -> new ByteWriter());
     }
 
-    void broadcast(EngineMessage.Broadcast message) {
-        send(new Partition.RemoteMessage(
-                Partition.ALL_GROUPS, Partition.BROADCAST_SLOT, EngineMessage.CODEC.encode(message)));
+    /** Discards all that concerns the failed engine of {@code group}. Call it only directly after a drain. */
+    void resetPeer(int group) {
+        sentBytes[group] = 0;
+        takenBytes[group] = 0;
     }
 
-    void send(Partition.RemoteMessage message) {
-        if (message.group() != Partition.ALL_GROUPS) {
-            append(message.group(), message);
-            return;
-        }
-        for (int group = 0; group < writers.length; group++) {
-            if (group != ownGroup) {
-                append(group, message);
-            }
-        }
-    }
-
-    private void append(int group, Partition.RemoteMessage message) {
-        writers[group].writeByte(message.slot());
-        writers[group].writeBytes(message.content());
+    void append(int group, int slot, byte[] content) {
+        writers[group].writeByte(slot);
+        writers[group].writeBytes(content);
         if (writers[group].size() >= FULL_BATCH_BYTES) {
             closeBatch(group);
         }
@@ -93,8 +90,8 @@ final class PeerLinks {
         return drained;
     }
 
-    /** Leaves the decoding of all but the broadcasts to the partitions. */
-    void splitBatch(PeerBatch batch, Partitions partitions, Consumer<EngineMessage.Broadcast> onBroadcast) {
+    /** Passes the content and the slot of each message to {@code onMessage}. */
+    void splitBatch(PeerBatch batch, ObjIntConsumer<byte[]> onMessage) {
         int group = batch.group();
         takenBytes[group] += batch.content().length;
         if (takenBytes[group] >= RECEIPT_BYTES) {
@@ -106,10 +103,8 @@ final class PeerLinks {
             int slot = reader.readByte();
             if (slot == RECEIPT_SLOT) {
                 sentBytes[group] -= reader.readUnsigned();
-            } else if (slot == Partition.BROADCAST_SLOT) {
-                onBroadcast.accept((EngineMessage.Broadcast) EngineMessage.CODEC.decode(reader.readBytes()));
             } else {
-                partitions.getBySlot(slot).addMessage(reader.readBytes());
+                onMessage.accept(reader.readBytes(), slot);
             }
         }
     }

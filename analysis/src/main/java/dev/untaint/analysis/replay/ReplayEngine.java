@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes one log group's part of a corrected history, in bounded calls. One background task at a time calls it.
- * Nothing is durable: if one group's engine is lost, all start again.
+ * Nothing is durable: the successor of a lost engine computes its part again, from the {@link PeerMessages} logs.
  *
  * <p>The engine keeps an overlay on the recorded history, split into partitions by key. In each round, all partitions
  * take their messages and executors' results, evaluate the calls that those concern, and fold the fields that have

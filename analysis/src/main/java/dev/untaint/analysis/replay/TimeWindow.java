@@ -131,6 +131,11 @@ final class TimeWindow {
         return Arrays.stream(peerLimits).anyMatch(limit -> limit.timestamp() != Long.MAX_VALUE);
     }
 
+    /** The successor of a failed engine lacks the last limit. */
+    void resetPublishedLimit() {
+        publishedLimit = INITIAL_LIMIT;
+    }
+
     boolean hasPublished() {
         return !publishedLimit.equals(INITIAL_LIMIT);
     }

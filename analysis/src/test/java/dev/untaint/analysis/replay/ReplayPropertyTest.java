@@ -7,11 +7,14 @@ import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.ReplayCounts;
 import dev.untaint.model.selector.Selector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Sequences of repairs of generated programs under live traffic, each compared with a serial re-execution. */
@@ -21,11 +24,27 @@ class ReplayPropertyTest {
 
     @Test
     void agreesWithSerialOracle() {
+        runScenarios(_ -> {});
+    }
+
+    @Test
+    void agreesWithSerialOracleIfEnginesFail() {
+
+        long[] counts = new long[2];
+        runScenarios(scenario -> scenario.recoveryCounts = counts);
+
+        assertTrue(counts[0] >= SEED_COUNT, () -> counts[0] + " recoveries");
+        assertTrue(counts[1] <= counts[0] / 50, () -> counts[1] + " restarts in " + counts[0] + " recoveries");
+    }
+
+    private static void runScenarios(Consumer<Scenario> configuration) {
         ReplayCounts total = ReplayCounts.ZERO;
         List<Throwable> failures = new ArrayList<>();
         for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT && failures.size() < 20; seed++) {
             try {
-                total = total.merge(new Scenario(seed).run());
+                Scenario scenario = new Scenario(seed);
+                configuration.accept(scenario);
+                total = total.merge(scenario.run());
             } catch (RuntimeException | AssertionError error) {
                 failures.add(new AssertionError(
                         "seed " + seed + ": "
@@ -60,6 +79,9 @@ class ReplayPropertyTest {
         final int requestCount;
 
         long retainedFromMillis;
+
+        /** Present if engines fail: the sums of the recoveries, and of the runs that had to start again. */
+        long @Nullable [] recoveryCounts;
 
         /** Of the removals and replays that are not reverted. */
         final List<Integer> standingEpochs = new ArrayList<>();
@@ -128,6 +150,20 @@ class ReplayPropertyTest {
                     : Math.max(retainedFromMillis, cluster.nowMillis - random.nextInt(5_000));
         }
 
+        void injectFailures(TestRepair repair) {
+            SplittableRandom faults = random.split();
+            int meanCallCount = choose(10, 40, 150, 500);
+            int[] remainingCount = {choose(1, 3, 10)};
+            repair.failures = () -> {
+                BitSet failed = new BitSet();
+                if (faults.nextInt(meanCallCount) == 0 && remainingCount[0]-- > 0) {
+                    faults.ints(1 + faults.nextInt(2), 0, cluster.histories.size())
+                            .forEach(failed::set);
+                }
+                return failed;
+            };
+        }
+
         ReplayCounts runRepair() {
             RepairKind kind = RepairKind.values()[standingEpochs.isEmpty() ? choose(0, 1, 1, 1) : random.nextInt(4)];
             int targetEpoch = kind.hasTarget() ? standingEpochs.get(random.nextInt(standingEpochs.size())) : 0;
@@ -141,6 +177,9 @@ class ReplayPropertyTest {
                     ? new EngineLimits(0, 1 + random.nextInt(30), 8, 2, 1 + random.nextInt(10), 1_000_000)
                     : EngineLimits.create(1 << 24);
             TestRepair repair = repairs.createRepair(random.split(), kind, targetEpoch, selector, limits);
+            if (recoveryCounts != null && kind.replays()) {
+                injectFailures(repair);
+            }
             for (int roundCount = random.nextInt(3); roundCount > 0; roundCount--) {
                 cluster.nowMillis += choose(0, 3_000);
                 repair.runRound(cluster.getKnownOrder());
@@ -152,6 +191,10 @@ class ReplayPropertyTest {
             repair.commitsAsTracer = kind == RepairKind.REMOVE
                     && cluster.closures[0].stream().allMatch(closure -> closure.engineRun() == null);
             repairs.commit(repair);
+            if (recoveryCounts != null) {
+                recoveryCounts[0] += repair.recoveryCount;
+                recoveryCounts[1] += repair.restartCount;
+            }
             if (!kind.hasTarget()) {
                 standingEpochs.add(cluster.epoch);
             }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.untaint.analysis.history.MemoryHistory;
 import dev.untaint.analysis.history.OwnedHistory;
 import dev.untaint.analysis.replay.job.EncodedRevision;
+import dev.untaint.analysis.replay.job.EngineView;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.analysis.replay.job.PeerBatch;
 import dev.untaint.analysis.replay.job.ReplayInput;
@@ -32,6 +33,7 @@ import dev.untaint.model.replay.CallRevision;
 import dev.untaint.model.replay.KeyRevision;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.selector.Selector;
@@ -42,6 +44,7 @@ import dev.untaint.model.step.Limits;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.shard.replay.ReplayExecutor;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -51,6 +54,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,16 +63,20 @@ import org.jspecify.annotations.Nullable;
 final class TestRepair {
     private static final class Group {
         final ReplayEngine engine;
+        final Stamp engineId;
+        final List<EncodedRevision> revisions = new ArrayList<>();
         final List<PeerBatch> batches = new ArrayList<>();
         final List<ExecutorPayload> results = new ArrayList<>();
         final List<MemberBatch> members = new ArrayList<>();
         ReplayOutput output = ReplayOutput.NONE;
         long endOffset = -1;
         long cutTimestamp;
-        boolean hasInput;
+        boolean hasInput = true;
+        boolean isRecovering;
 
-        Group(ReplayEngine engine) {
+        Group(ReplayEngine engine, Stamp engineId) {
             this.engine = engine;
+            this.engineId = engineId;
         }
     }
 
@@ -90,6 +99,14 @@ final class TestRepair {
     final List<ReplayProgress> progressReports = new ArrayList<>();
     long taskCount;
 
+    /** Before each call of an engine, returns the groups whose engines fail. */
+    Supplier<BitSet> failures = BitSet::new;
+
+    long recoveryCount;
+
+    /** The runs that had to start again although some engine had survived. */
+    long restartCount;
+
     /** The closure looks like one of the tracer, so that later repairs find no revisions. */
     boolean commitsAsTracer;
 
@@ -98,12 +115,15 @@ final class TestRepair {
     private final Selector selector;
 
     private final List<Pin> pins;
-    private final Stamp runId;
+    private final IntFunction<ReplayEngine> engineFactory;
     private final List<Group> groups = new ArrayList<>();
 
     private final Map<Long, ShardInfo> senders = new HashMap<>();
     private long cutTimestamp;
     private PassDecision decision = PassDecision.NONE;
+    private Stamp runId;
+    private Stamp lastEngineId;
+    private boolean releasesMessages;
 
     TestRepair(
             LiveCluster cluster,
@@ -131,8 +151,10 @@ final class TestRepair {
         this.selector = selector;
         this.pins = List.copyOf(pins);
         runId = new Stamp(1, cluster.epoch + 1);
-        for (MemoryHistory history : cluster.histories) {
-            List<Closure> closures = List.copyOf(cluster.closures[groups.size()]);
+        lastEngineId = runId;
+        engineFactory = index -> {
+            MemoryHistory history = cluster.histories.get(index);
+            List<Closure> closures = List.copyOf(cluster.closures[index]);
             var job = new ReplayJob(
                     new TraceJob(
                             selector,
@@ -145,12 +167,15 @@ final class TestRepair {
                             scope,
                             false),
                     setup,
-                    groups.size(),
+                    index,
                     RestoredRequests.listCandidates(closures, setup),
                     this.pins);
             var owned = new OwnedHistory(history, cluster.topology, cluster.copiedStreams, _ -> true);
-            groups.add(new Group(new ReplayEngine(
-                    job, owned, cluster.topology, new Workers(null), budget.createReservation(), limits)));
+            return new ReplayEngine(
+                    job, owned, cluster.topology, new Workers(null), budget.createReservation(), limits);
+        };
+        while (groups.size() < cluster.histories.size()) {
+            groups.add(new Group(engineFactory.apply(groups.size()), runId));
         }
     }
 
@@ -162,12 +187,51 @@ final class TestRepair {
             groups.forEach(group -> group.hasInput = true);
             for (int count = 0; refusal.isEmpty() && !groups.stream().allMatch(TestRepair::isSettled); count++) {
                 assertTrue(count < 1_000_000, () -> "the engines are not idle after " + taskCount + " tasks");
+                BitSet failed = failures.get();
+                if (!failed.isEmpty()) {
+                    replaceEngines(failed);
+                }
                 advance(random.nextInt(groups.size()));
+                releasesMessages |= groups.stream()
+                        .allMatch(group -> !group.isRecovering
+                                || (group.output.recovery() == RecoveryState.BLOCKED && group.batches.isEmpty()));
+            }
+            if (groups.stream().anyMatch(group -> group.output.recovery() == RecoveryState.UNCONFIRMED)) {
+                restartCount++;
+                BitSet all = new BitSet();
+                all.set(0, groups.size());
+                replaceEngines(all);
+                next = decision;
+                continue;
             }
             next = groups.stream()
                     .map(group -> group.output.pass())
                     .reduce(PassState.NO_STOPS, PassState::merge)
                     .decideNext(decision, knownUntil);
+        }
+    }
+
+    /** Also replaces the engines that are still recovering. If none survives, the run starts again. */
+    private void replaceEngines(BitSet failed) {
+        lastEngineId = new Stamp(lastEngineId.term() + 1, lastEngineId.sequence());
+        releasesMessages = false;
+        IntStream.range(0, groups.size())
+                .filter(index -> groups.get(index).isRecovering)
+                .forEach(failed::set);
+        boolean hasSurvivor = failed.cardinality() < groups.size();
+        recoveryCount += hasSurvivor ? 1 : 0;
+        runId = hasSurvivor ? runId : lastEngineId;
+        decision = hasSurvivor ? decision : PassDecision.NONE;
+        failed.stream().forEach(index -> {
+            Group old = groups.set(index, new Group(engineFactory.apply(index), lastEngineId));
+            old.engine.close();
+            groups.get(index).isRecovering = hasSurvivor;
+        });
+        List.of(revisions, deliveries, emits, compensations).forEach(Map::clear);
+        for (Group group : groups) {
+            group.hasInput = true;
+            group.batches.removeIf(batch -> failed.get(batch.group()));
+            group.revisions.forEach(this::applyRevision);
         }
     }
 
@@ -194,14 +258,16 @@ final class TestRepair {
                 index == 0 ? takeAll(markedIds) : List.of(),
                 takeSome(group.batches),
                 takeSome(group.results),
-                random.nextBoolean() ? List.of(0, 1, 2) : List.of()));
+                random.nextBoolean() ? List.of(0, 1, 2) : List.of(),
+                new EngineView(groups.stream().map(other -> other.engineId).toList(), releasesMessages)));
         refusal = group.output.refusal();
+        group.isRecovering = group.output.recovery().isRecovering();
         Optional.ofNullable(group.output.progress()).ifPresent(progressReports::add);
         group.output
                 .batches()
                 .forEach(batch -> groups.get(batch.group()).batches.add(new PeerBatch(index, batch.content())));
         group.output.memberChanges().forEach(batch -> batch.applyTo(group.members));
-        group.output.revisions().forEach(this::addRevision);
+        group.output.revisions().forEach(revision -> addRevision(group, revision));
         for (ExecutorPayload task : group.output.tasks()) {
             taskCount++;
             new ReplayExecutor(cluster.code, Limits.DEFAULTS, _ -> {}, () -> DeploymentHistory.EMPTY)
@@ -225,12 +291,23 @@ final class TestRepair {
         return taken;
     }
 
-    private void addRevision(EncodedRevision encoded) {
+    private void addRevision(Group group, EncodedRevision encoded) {
         ShardInfo shard = cluster.topology.getShard(encoded.shardId());
         cluster.append(
                 shard,
                 new StreamRecord.Revised(
-                        cluster.epoch + 1, runId, shard.id(), encoded.key(), encoded.content(), encoded.hasNewChild()));
+                        cluster.epoch + 1,
+                        group.engineId,
+                        shard.id(),
+                        encoded.key(),
+                        encoded.content(),
+                        encoded.hasNewChild()));
+        group.revisions.add(encoded);
+        applyRevision(encoded);
+    }
+
+    private void applyRevision(EncodedRevision encoded) {
+        ShardInfo shard = cluster.topology.getShard(encoded.shardId());
         KeyRevision revision = KeyRevision.decode(encoded.content());
         revision.calls()
                 .forEach(call -> revisions.compute(
@@ -306,7 +383,15 @@ final class TestRepair {
                     pins,
                     commitsAsTracer
                             ? null
-                            : new EngineRun(runId, setup.kind(), 0, cluster.nowMillis, Long.MAX_VALUE, true),
+                            : new EngineRun(
+                                    runId,
+                                    setup.kind(),
+                                    0,
+                                    cluster.nowMillis,
+                                    Long.MAX_VALUE,
+                                    true,
+                                    List.of(),
+                                    listSuccessors()),
                     cutTimestamp,
                     List.of()));
         }
@@ -328,6 +413,13 @@ final class TestRepair {
                 id,
                 new LiveCluster.HeldEntry(Objects.requireNonNull(senders.get(id)), delivery.createHeldChild(epoch)))));
         cluster.nowMillis += 200;
+    }
+
+    private List<EngineRun.Successor> listSuccessors() {
+        return cluster.topology.getShards().stream()
+                .map(shard -> new EngineRun.Successor(groups.get(shard.group()).engineId, List.of(shard.id())))
+                .filter(successor -> !successor.id().equals(runId))
+                .toList();
     }
 
     private static Map<Long, Long> listCauses(List<MemberBatch> batches) {

@@ -110,7 +110,7 @@ final class PinChecks {
 
     private static void removeRevisedPins(History history, Topology topology, EngineRun run, List<Pin> pins) {
         Set<Map.Entry<Pin, String>> revisedKeys = new HashSet<>();
-        RevisionLog.visitRun(history.createReader(), topology, run.id(), history.getEndOffset(), (_, revised) -> {
+        RevisionLog.visitRun(history.createReader(), topology, run, history.getEndOffset(), (_, revised) -> {
             String service = topology.getShard(revised.shardId()).service();
             if (pins.stream().anyMatch(pin -> pin.service().equals(service))) {
                 for (FieldRevision field :

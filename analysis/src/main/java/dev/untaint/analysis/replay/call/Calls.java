@@ -25,6 +25,7 @@ public final class Calls {
     private final Executions executions;
     private final CallEvaluator evaluator;
     private final CallRevisions revisions;
+    private final UnconfirmedBindings unconfirmed;
 
     /** The settled calls whose revision may be outdated. */
     private final LinkedHashSet<CallData> unpublished = new LinkedHashSet<>();
@@ -39,6 +40,7 @@ public final class Calls {
         executions = new Executions(scope);
         evaluator = new CallEvaluator(scope, callees, children, executions);
         revisions = new CallRevisions(scope, children);
+        unconfirmed = new UnconfirmedBindings(scope);
     }
 
     public void onMessage(EngineMessage.Addressed message) {
@@ -52,7 +54,11 @@ public final class Calls {
                 scope.store.loadCall(bind.to(), bind.origin().firstEpoch(), bind.origin());
             case EngineMessage.Load load -> scope.store.loadCall(load.to(), load.epoch(), null);
             case EngineMessage.Register register -> loadCaller(register.to());
-            case EngineMessage.Report _, EngineMessage.ChildReport _ -> scope.store.findCall(message.to());
+            case EngineMessage.RegisterChild register -> loadSender(register);
+            case EngineMessage.Report _,
+                    EngineMessage.ChildReport _,
+                    EngineMessage.Unbind _,
+                    EngineMessage.UnbindChild _ -> scope.store.findCall(message.to());
         };
         if (call == null) {
             return;
@@ -73,6 +79,14 @@ public final class Calls {
         return recorded != null ? recorded : scope.store.loadCall(address, 0, null);
     }
 
+    private @Nullable CallState loadSender(EngineMessage.RegisterChild registration) {
+        CallState sender = loadCaller(registration.to());
+        if (sender == null) {
+            unconfirmed.registerChild(null, registration);
+        }
+        return sender;
+    }
+
     private void applyMessage(CallData data, EngineMessage.Addressed message) {
         CallLinks links = data.links;
         switch (message) {
@@ -85,6 +99,7 @@ public final class Calls {
                         hasRecord ? data.call.timestamp : binding.start().timestamp();
                 data.active = true;
                 scope.unbound.remove(data.call);
+                unconfirmed.onBinding(data);
             }
             case EngineMessage.Register(CallAddress _, CallAddress callee) -> {
                 long id = DerivedIds.parseCalleeId(callee.path());
@@ -100,6 +115,7 @@ public final class Calls {
                                 new CallLinks.Callee(id, link.service(), link.key(), link.bindHash(), report.report()));
             case EngineMessage.BindChild(CallAddress _, CallOrigin _, SendBinding sent) -> {
                 links.sendBinding = sent;
+                unconfirmed.onBinding(data);
                 if (sent != null && data.original.records.isEmpty()) {
                     data.call.timestamp = sent.binding().getDueOrder().timestamp();
                 }
@@ -117,8 +133,21 @@ public final class Calls {
                                         link.handler(),
                                         link.bindHash(),
                                         report.held()));
+            case EngineMessage.Unbind _ -> unconfirmed.unbindCallee(data);
+            case EngineMessage.UnbindChild _ -> unconfirmed.unbindChild(data);
+            case EngineMessage.RegisterChild registration -> unconfirmed.registerChild(data, registration);
             case EngineMessage.Load _ -> {}
         }
+    }
+
+    /** Returns whether the callee has registered with its caller, and has no binding. */
+    public boolean awaitsBinding(CallAddress callee) {
+        return scope.unbound.contains(scope.store.findCall(callee));
+    }
+
+    /** See {@link UnconfirmedBindings#hasUnconfirmedCallee}. */
+    public boolean hasUnconfirmedCallee() {
+        return unconfirmed.hasUnconfirmedCallee();
     }
 
     /** Takes a {@link EngineMessage.FindCaller} from another group. */

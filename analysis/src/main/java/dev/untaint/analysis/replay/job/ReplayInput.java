@@ -11,7 +11,7 @@ import java.util.List;
  * @param cutTimestamp the cutover's timestamp, or the end of the window until there is one. It never decreases.
  * @param decision the latest; the engine applies it before the other components
  * @param markedIds further requests to remove, which the selector does not match
- * @param batches none that was sent under a later decision
+ * @param batches none that was sent under a later decision, or by an engine that {@code engines} lacks
  * @param readyShards shards that can take about 1 MiB of further revisions
  */
 public record ReplayInput(
@@ -21,4 +21,18 @@ public record ReplayInput(
         List<Long> markedIds,
         List<PeerBatch> batches,
         List<ExecutorPayload> results,
-        List<Integer> readyShards) {}
+        List<Integer> readyShards,
+        EngineView engines) {
+
+    /** Creates an input for a run in which no engine is replaced. */
+    public ReplayInput(
+            long endOffset,
+            long cutTimestamp,
+            PassDecision decision,
+            List<Long> markedIds,
+            List<PeerBatch> batches,
+            List<ExecutorPayload> results,
+            List<Integer> readyShards) {
+        this(endOffset, cutTimestamp, decision, markedIds, batches, results, readyShards, EngineView.UNCHANGING);
+    }
+}

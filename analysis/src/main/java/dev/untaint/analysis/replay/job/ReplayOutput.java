@@ -5,6 +5,7 @@ import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.PassState;
+import dev.untaint.model.replay.RecoveryState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param runnable the engine has more work, even without new input
  * @param lingerMillis the next call should start at least this long after this one did, so that it has more input
  * @param idle all input is processed, and no task is outstanding. Only revisions may be left. The following
- *     components but {@code progress} and {@code refusal} are complete only then.
+ *     components but {@code recovery}, {@code progress} and {@code refusal} are complete only then.
  * @param unsentShards shards with revisions that no output has had yet
  * @param shardsWithWork shards that have had a revision with a feed item
  * @param firstOffset at most the offset of the first step whose writes the repair changes, or {@link Long#MAX_VALUE}
@@ -36,6 +37,7 @@ public record ReplayOutput(
         long firstOffset,
         @Nullable List<FieldBase> bases,
         PassState pass,
+        RecoveryState recovery,
         TraceCounts counts,
         @Nullable ReplayProgress progress,
         String refusal,
@@ -58,6 +60,7 @@ public record ReplayOutput(
                 Long.MAX_VALUE,
                 null,
                 PassState.NO_STOPS,
+                RecoveryState.NONE,
                 TraceCounts.ZERO,
                 null,
                 refusal,

@@ -41,4 +41,19 @@ public record CallBinding(
                 sleepFloorMillis,
                 lastTimestamp);
     }
+
+    /** Returns the binding that a caller sends if it no longer makes the call. */
+    public CallBinding toRetraction() {
+        return new CallBinding(
+                caller,
+                false,
+                permitted,
+                queryExpected,
+                null,
+                originalInput,
+                originalReplyDigest,
+                StepOrder.MIN,
+                0,
+                lastTimestamp);
+    }
 }

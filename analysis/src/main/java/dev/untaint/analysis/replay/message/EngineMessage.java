@@ -50,6 +50,18 @@ public sealed interface EngineMessage {
     @Tag(4)
     record ChildReport(CallAddress to, long childId, long requestId, boolean held) implements Addressed {}
 
+    /** The binding of the callee is from a failed engine, whose successor has not repeated it. */
+    @Tag(40)
+    record Unbind(CallAddress to) implements Addressed {}
+
+    /** Like {@link Unbind}, for the root of a child request. */
+    @Tag(41)
+    record UnbindChild(CallAddress to) implements Addressed {}
+
+    /** A child request, which its sender knows as {@code childId}, requests a {@link BindChild}. */
+    @Tag(42)
+    record RegisterChild(CallAddress to, CallAddress child, CallOrigin origin, long childId) implements Addressed {}
+
     /** The call must be evaluated. It has a record of {@code epoch} or later, or else may have a revision. */
     @Tag(5)
     record Load(CallAddress to, int epoch) implements Addressed {}
@@ -112,6 +124,10 @@ public sealed interface EngineMessage {
             return status == ChildStatus.MARKED || status == ChildStatus.RETAINED;
         }
     }
+
+    /** Takes back the {@link Sent} of a failed engine. */
+    @Tag(43)
+    record SentWithdrawal(long requestId) implements RequestUpdate {}
 
     /** One call has found a reason why its request cannot run again, or takes it back. */
     @Tag(12)

@@ -221,9 +221,11 @@ public final class RequestTable {
                 return isFirst;
             }
             case EngineMessage.Sent sent -> {
-                dueChildCount += (sent.status() == ChildStatus.DUE ? 1 : 0)
-                        - (status.sent != null && status.sent.status() == ChildStatus.DUE ? 1 : 0);
-                status.sent = sent;
+                setSent(status, sent);
+                return true;
+            }
+            case EngineMessage.SentWithdrawal _ -> {
+                setSent(status, null);
                 return true;
             }
             case EngineMessage.Sleeping sleeping -> {
@@ -238,6 +240,12 @@ public final class RequestTable {
             }
         }
         return !Objects.equals(removal, findRemoval(id)) || obstacle != findObstacle(id);
+    }
+
+    private void setSent(Status status, EngineMessage.@Nullable Sent sent) {
+        dueChildCount += (sent != null && sent.status() == ChildStatus.DUE ? 1 : 0)
+                - (status.sent != null && status.sent.status() == ChildStatus.DUE ? 1 : 0);
+        status.sent = sent;
     }
 
     /** Several calls of a request can stop, and all engines must choose the same. */

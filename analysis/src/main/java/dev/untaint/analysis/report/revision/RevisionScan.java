@@ -56,7 +56,13 @@ public final class RevisionScan {
         long endOffset = getEndOffset(scan.history(), run);
         List<ShardInfo> shards = scan.topology().getShards().stream()
                 .filter(shard -> !RevisionLog.visitShard(
-                        reader, scan.topology(), run.id(), shard.id(), 0, endOffset, (_, _) -> false))
+                        reader,
+                        scan.topology(),
+                        run.getRevisionRunId(shard.id()),
+                        shard.id(),
+                        0,
+                        endOffset,
+                        (_, _) -> false))
                 .toList();
         scan.tasks()
                 .forEach(
@@ -77,7 +83,7 @@ public final class RevisionScan {
                 StoredRecord stored = reader.readRecord(offset);
                 if (stored != null
                         && stored.record() instanceof StreamRecord.Revised revised
-                        && revised.runId().equals(run.id())
+                        && revised.runId().equals(run.getRevisionRunId(revised.shardId()))
                         && revised.key().equals(key)
                         && topology.getShard(stored.shardId()).service().equals(owner.service())) {
                     offsets.add(offset);
@@ -95,11 +101,18 @@ public final class RevisionScan {
 
     private void visitShard(EngineRun run, long endOffset, Consumer<RevisedKey> action) {
         try (ReportMemory.Allocation allocation = scan.memory().createAllocation()) {
-            RevisionLog.visitShard(reader, scan.topology(), run.id(), shard.id(), 0, endOffset, (offset, revised) -> {
-                addRecord(offset, revised.key());
-                allocation.growTo((long) offsets.size() * BYTES_PER_RECORD);
-                return true;
-            });
+            RevisionLog.visitShard(
+                    reader,
+                    scan.topology(),
+                    run.getRevisionRunId(shard.id()),
+                    shard.id(),
+                    0,
+                    endOffset,
+                    (offset, revised) -> {
+                        addRecord(offset, revised.key());
+                        allocation.growTo((long) offsets.size() * BYTES_PER_RECORD);
+                        return true;
+                    });
             lastIndexesByHash.values().forEach((int lastIndex) -> action.accept(createKey(lastIndex)));
         }
     }

@@ -26,7 +26,7 @@ public final class ReportedRevisions {
         for (DurableRecord durable : state.getRecords()) {
             if (run != null
                     && durable.record() instanceof StreamRecord.Revised revised
-                    && revised.runId().equals(run.id())) {
+                    && revised.runId().equals(run.getRevisionRunId(revised.shardId()))) {
                 Key key = new Key(durable.shard().service(), revised.key());
                 for (CallRevision call : KeyRevision.decode(revised.revision()).calls()) {
                     rows.put(List.of(key, call.request().id(), call.path()), new Row(key, call));
