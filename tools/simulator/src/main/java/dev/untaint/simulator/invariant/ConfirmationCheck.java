@@ -87,6 +87,7 @@ record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
                 .filter(child ->
                         (MemberBatch.isSelected(closure.findCause(child.id())) || isLeftByRestoredSender(child))
                                 && !run.model().isRemoved(child.parentId(), closure.epoch()))
+                .filter(this::mayBeInExplicitRange)
                 .toList();
         Selector selector = closure.selector();
         boolean hasRange = selector.fromMillis() > selector.defaultFromMillis() && selector.requestIds() == null;
@@ -98,6 +99,16 @@ record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
             report.accept(
                     " counts " + count + " marked children of kept senders, expected " + minCount + " of " + selected);
         }
+    }
+
+    /** Returns whether this repair or an earlier one selects the principal of {@code child} from a given start. */
+    private boolean mayBeInExplicitRange(RequestInfo child) {
+        return run.model().getClosures().stream()
+                .filter(closure -> closure.epoch() <= epoch.closure().epoch())
+                .map(Closure::selector)
+                .anyMatch(selector -> selector.fromMillis() > selector.defaultFromMillis()
+                        && (selector.principal() == null || selector.principal().equals(child.principal()))
+                        && !selector.includes(child));
     }
 
     /** Returns whether {@code child} stays removed, and its sender was removed before this repair. */

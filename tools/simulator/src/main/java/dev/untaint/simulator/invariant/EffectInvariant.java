@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /**
  * P5: each status of an effect agrees with the outside world, which gets each effect under one id and with one payload.
  * Every effect that keeps an emit is executed, or its row says that its outcome is unknown. No attempt of a changed
- * effect starts after the commit.
+ * effect starts after the commit, or after a later pairing that makes it changed.
  */
 final class EffectInvariant implements Invariant {
     @Override
@@ -139,7 +139,10 @@ final class EffectInvariant implements Invariant {
                     hasEnded && compensations.stream().anyMatch(attempt -> !attempt.isSuccessful());
                 case UNKNOWN -> hasEnded && compensations.isEmpty();
                 case UNCHANGED -> row.isLate() || compensations.isEmpty();
-                case CHANGED -> row.isLate() || (compensations.isEmpty() && lastAttemptTimestamp < commitTimestamp);
+                case CHANGED ->
+                    row.isLate()
+                            ? lastAttemptTimestamp < row.timestamp()
+                            : compensations.isEmpty() && lastAttemptTimestamp < commitTimestamp;
                 case HELD -> false;
             };
             if (!agrees) {
