@@ -89,7 +89,8 @@ class ReplayCutoverTest extends ShardFixture {
                 Stream.generate(() -> submit("hot", "increment")).limit(20).toList();
         advance(1_000);
 
-        assertThat(responses.stream().map(ShardFixture::getOutcome).distinct()).containsExactly(Outcome.OK, Outcome.OVERLOADED);
+        assertThat(responses.stream().map(ShardFixture::getOutcome).distinct())
+                .containsExactly(Outcome.OK, Outcome.OVERLOADED);
         assertValue("hot", 12);
     }
 

@@ -17,16 +17,18 @@ import java.util.Map;
 final class BatchExchange {
     private static final int WINDOW_BATCHES = 32;
 
-    /** An acknowledgement of each batch would double the messages of a chain. */
-    private static final long ACK_DELAY_MILLIS = 20;
+    /** An acknowledgement waits this long for a batch that carries it. */
+    private static final long ACK_DELAY_MILLIS = SendWindow.MIN_TIMEOUT_MILLIS / 2;
 
     /** The engine pauses while this much is unacknowledged. A receiver acknowledges even then, so none deadlocks. */
     private static final long MAX_BUFFERED_BYTES = 64 << 20;
 
+    private record Batch(long round, int decisionSequence, byte[] content) {}
+
     private static final class Peer {
         final int nodeId;
         final SendWindow window = new SendWindow(WINDOW_BATCHES);
-        final List<ReplayBatch> unacknowledged = new ArrayList<>();
+        final List<Batch> unacknowledged = new ArrayList<>();
 
         /** The received batches that the engine has not taken, by index. */
         final Map<Long, ReplayBatch> received = new HashMap<>();
@@ -42,6 +44,13 @@ final class BatchExchange {
 
         long getSentCount() {
             return window.getAcknowledgedCount() + unacknowledged.size();
+        }
+
+        /** Returns the count for an acknowledgement that is sent now. */
+        long takeAck() {
+            ackDueMillis = Long.MAX_VALUE;
+            unacknowledgedCount = 0;
+            return receivedCount;
         }
     }
 
@@ -62,7 +71,7 @@ final class BatchExchange {
     /** Adds a batch that the engine has created in {@code round}, after the decision with {@code decisionSequence}. */
     void addBatch(PeerBatch batch, long round, int decisionSequence) {
         Peer peer = peers.get(batch.group());
-        peer.unacknowledged.add(new ReplayBatch(runId, peer.getSentCount(), round, decisionSequence, batch.content()));
+        peer.unacknowledged.add(new Batch(round, decisionSequence, batch.content()));
         bufferedBytes += batch.content().length;
     }
 
@@ -106,30 +115,35 @@ final class BatchExchange {
             }
             peer.unacknowledgedCount++;
             peer.ackDueMillis = Math.min(peer.ackDueMillis, node.getMonotonicMillis() + ACK_DELAY_MILLIS);
+            acknowledgeBatches(peer, batch.receivedCount());
         } else if (message instanceof ControlMessage.MembersAck acknowledgement) {
-            long before = peer.window.getAcknowledgedCount();
-            peer.window.acknowledge(acknowledgement.batchCount(), node.getMonotonicMillis());
-            List<ReplayBatch> acknowledged =
-                    peer.unacknowledged.subList(0, (int) (peer.window.getAcknowledgedCount() - before));
-            acknowledged.forEach(batch -> bufferedBytes -= batch.content().length);
-            acknowledged.clear();
+            acknowledgeBatches(peer, acknowledgement.batchCount());
         }
+    }
+
+    private void acknowledgeBatches(Peer peer, long batchCount) {
+        long before = peer.window.getAcknowledgedCount();
+        peer.window.acknowledge(batchCount, node.getMonotonicMillis());
+        List<Batch> acknowledged = peer.unacknowledged.subList(0, (int) (peer.window.getAcknowledgedCount() - before));
+        acknowledged.forEach(batch -> bufferedBytes -= batch.content().length);
+        acknowledged.clear();
     }
 
     /** Sends all that is new or due again. */
     void sendMessages() {
         long nowMillis = node.getMonotonicMillis();
         for (Peer peer : peers) {
-            peer.window.sendItems(
-                    peer.getSentCount(),
-                    nowMillis,
-                    index -> node.send(
-                            peer.nodeId, peer.unacknowledged.get((int) (index - peer.window.getAcknowledgedCount()))));
+            peer.window.sendItems(peer.getSentCount(), nowMillis, index -> sendBatch(peer, index));
             if (nowMillis >= peer.ackDueMillis || peer.unacknowledgedCount >= WINDOW_BATCHES / 2) {
-                peer.ackDueMillis = Long.MAX_VALUE;
-                peer.unacknowledgedCount = 0;
-                node.send(peer.nodeId, new ControlMessage.MembersAck(runId, Math.toIntExact(peer.receivedCount)));
+                node.send(peer.nodeId, new ControlMessage.MembersAck(runId, Math.toIntExact(peer.takeAck())));
             }
         }
+    }
+
+    private void sendBatch(Peer peer, long index) {
+        Batch batch = peer.unacknowledged.get((int) (index - peer.window.getAcknowledgedCount()));
+        node.send(
+                peer.nodeId,
+                new ReplayBatch(runId, index, batch.round, batch.decisionSequence, batch.content, peer.takeAck()));
     }
 }

@@ -5,12 +5,18 @@ import dev.untaint.model.repair.WorkShare;
 /** Keeps the background calls of one {@link RunDriver} within a {@link WorkShare}. Owner thread only. */
 final class CallPacer {
     private final GroupTerm term;
+    private final Runnable onPauseEnded;
     private long callStartMillis;
     private long callEndMillis;
     private boolean timerPending;
 
     CallPacer(GroupTerm term) {
+        this(term, term.loop::requestRun);
+    }
+
+    CallPacer(GroupTerm term, Runnable onPauseEnded) {
         this.term = term;
+        this.onPauseEnded = onPauseEnded;
     }
 
     void onCallStarted() {
@@ -27,7 +33,7 @@ final class CallPacer {
         return term.node.getMonotonicMillis() - callEndMillis;
     }
 
-    /** Returns whether the next call must wait. A reconciliation then follows the end of the pause. */
+    /** Returns whether the next call must wait. {@code onPauseEnded} then runs at the end of the pause. */
     boolean isPausing(WorkShare share) {
         return isPausing(share, 0);
     }
@@ -44,7 +50,7 @@ final class CallPacer {
             timerPending = true;
             term.node.environment().clock().schedule(remainingMillis, () -> {
                 timerPending = false;
-                term.loop.requestRun();
+                onPauseEnded.run();
             });
         }
         return true;

@@ -69,6 +69,16 @@ final class RepairParticipant {
         return active;
     }
 
+    /** See {@link ReplayRun#isInLongRound}. It holds for all runs, and there is one. */
+    boolean isInLongRound() {
+        for (TraceRun run : runs.values()) {
+            if (!(run instanceof ReplayRun replay && replay.isInLongRound())) {
+                return false;
+            }
+        }
+        return !runs.isEmpty();
+    }
+
     /** Returns whether the coordinator directs no run, commit or layout transfer, and none is left to finish. */
     boolean isIdle() {
         return !active && directive.runs().isEmpty() && directive.layout().transfer() == null;

@@ -12,12 +12,14 @@ import dev.untaint.model.repair.WorkShare;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.environment.ReconcileLoop;
 import dev.untaint.protocol.message.ControlMessage.RunSetup;
 import dev.untaint.protocol.message.ControlMessage.ThrottleWindow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Runs one replay engine on background threads, one bounded call at a time, and moves its batches, tasks and revisions.
@@ -39,6 +41,7 @@ final class ReplayDriver implements TracingDriver {
     private final ReplayWorker worker;
     private final RevisionFeeds feeds;
     private final CallPacer pacer;
+    private final ReplayIntervals intervals = new ReplayIntervals();
     private final Consumer<MemberBatch> onMemberChange;
     private final List<Integer> shardIds;
 
@@ -50,6 +53,9 @@ final class ReplayDriver implements TracingDriver {
     private long callCount;
     private long callMillis;
     private boolean running;
+    private WorkShare lastShare = WorkShare.FULL;
+    private boolean closureFinal;
+    private boolean isStepRequested;
     private boolean hasNewChildren;
     private boolean released;
 
@@ -63,7 +69,7 @@ final class ReplayDriver implements TracingDriver {
         exchange = new BatchExchange(term.node, runId, setup.leaders());
         revisions = new RevisionSender(term, runId);
         feeds = new RevisionFeeds(term, setup.epoch(), runId, revisions::getDurableChunkCount);
-        pacer = new CallPacer(term);
+        pacer = new CallPacer(term, this::requestStep);
         executors = new ExecutorClient(term, runId);
         GroupLayout layout = term.state.getLayout();
         // A containment commits nothing, and has no report.
@@ -135,6 +141,9 @@ final class ReplayDriver implements TracingDriver {
     }
 
     void setWindow(Window next) {
+        if (!next.equals(window)) {
+            intervals.restart(term.node.getMonotonicMillis());
+        }
         window = next;
     }
 
@@ -165,17 +174,47 @@ final class ReplayDriver implements TracingDriver {
 
     @Override
     public void advance(Collection<ShardSession> sessions, boolean closureFinal, WorkShare share) {
+        this.closureFinal = closureFinal;
+        lastShare = share;
         feeds.advance(sessions, closureFinal, share);
-        executors.sendMessages(share);
+        runStep();
+    }
+
+    /** Returns whether a delay until the next periodic reconciliation adds little to the present round and pass. */
+    boolean hasWorkedLong() {
+        return intervals.getMaxDelayMillis(term.node.getMonotonicMillis()) >= ReconcileLoop.PERIOD_MILLIS;
+    }
+
+    /** Moves the engine and its messages on after the present events. Unlike a reconciliation, it visits no session. */
+    void requestStep() {
+        if (!isStepRequested) {
+            isStepRequested = true;
+            term.node.environment().clock().schedule(0, () -> {
+                isStepRequested = false;
+                if (!term.loop.isStopped()) {
+                    term.releaseTracers(_ -> false);
+                    runStep();
+                }
+            });
+        }
+    }
+
+    private void runStep() {
+        exchange.sendMessages();
+        revisions.sendChunks();
+        executors.sendMessages(lastShare);
         if (!closureFinal && !running && !released) {
             planThrottlesIfNeeded();
         }
+        long intervalMillis = output.runnable()
+                ? 0
+                : Math.max(output.lingerMillis(), intervals.getCallIntervalMillis(term.node.getMonotonicMillis()));
         if (!closureFinal
                 && !running
                 && !released
                 && window.round > 0
                 && !exchange.isFull()
-                && !pacer.isPausing(share, output.lingerMillis())) {
+                && !pacer.isPausing(lastShare, intervalMillis)) {
             startCallIfNeeded();
         }
     }
@@ -204,14 +243,25 @@ final class ReplayDriver implements TracingDriver {
     private void startCallIfNeeded() {
         List<PeerBatch> batches = exchange.takeBatches(window.round, window.decision.sequence());
         List<ExecutorPayload> results = executors.takeResults();
-        if (batches.isEmpty()
-                && results.isEmpty()
-                && markedIds.isEmpty()
-                && !output.runnable()
-                && window.equals(processedWindow)
-                && (!hasUnsentRevisions() || output.unsentShards().stream().noneMatch(revisions::hasCapacity))) {
+        boolean hasInput = !batches.isEmpty()
+                || !results.isEmpty()
+                || !markedIds.isEmpty()
+                || output.runnable()
+                || !window.equals(processedWindow);
+        // The round cannot settle before an idle engine's revisions are durable.
+        boolean drainsAll =
+                intervals.tryStartRevisionInterval(term.node.getMonotonicMillis()) || (!hasInput && output.idle());
+        IntPredicate isReady =
+                shardId -> revisions.hasCapacity(shardId) && (drainsAll || revisions.hasBulkRevisions(shardId));
+        if (!hasInput
+                && !(hasUnsentRevisions() && output.unsentShards().stream().anyMatch(isReady::test))) {
             return;
         }
+        intervals.recordSenders(batches.stream()
+                        .mapToInt(PeerBatch::group)
+                        .distinct()
+                        .count()
+                + results.stream().mapToInt(ExecutorPayload::shardId).distinct().count());
         Window started = window;
         var input = new ReplayInput(
                 started.endOffset,
@@ -220,7 +270,7 @@ final class ReplayDriver implements TracingDriver {
                 List.copyOf(markedIds),
                 batches,
                 results,
-                shardIds.stream().filter(revisions::hasCapacity).toList());
+                shardIds.stream().filter(isReady::test).toList());
 
         markedIds.clear();
         running = true;
@@ -242,10 +292,14 @@ final class ReplayDriver implements TracingDriver {
             return;
         }
         output.batches().forEach(batch -> exchange.addBatch(batch, processed.round, processed.decision.sequence()));
-        result.revisionChunks().forEach(chunk -> revisions.addChunk(chunk.shardId(), chunk.items()));
+        revisions.addChunks(result.revisionChunks());
         hasNewChildren |= output.revisions().stream().anyMatch(EncodedRevision::hasNewChild);
         output.tasks().forEach(executors::addTask);
         output.memberChanges().forEach(onMemberChange);
-        term.loop.requestRun();
+        if (output.idle()) {
+            term.loop.requestRun();
+        } else {
+            requestStep();
+        }
     }
 }

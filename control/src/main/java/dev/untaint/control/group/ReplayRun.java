@@ -143,13 +143,18 @@ final class ReplayRun extends TraceRun {
     @Override
     void onExchangeMessage(int group, ControlMessage.ExchangeMessage message) {
         driver.exchange.onMessage(group, message);
-        term.loop.requestRun();
+        driver.requestStep();
     }
 
     @Override
     void onShardMessage(int shardId, StreamMessage.RunMessage message) {
         switch (message) {
-            case StreamMessage.RevisionAck acknowledgement -> driver.revisions.onAck(shardId, acknowledgement);
+            case StreamMessage.RevisionAck acknowledgement -> {
+                driver.revisions.onAck(shardId, acknowledgement);
+                if (!isInLongRound()) {
+                    term.loop.requestRun();
+                }
+            }
             case StreamMessage.TaskResult result -> driver.executors.onResult(shardId, result);
             case StreamMessage.MissingTasks missing -> {
                 String refusal = driver.executors.onMissingTasks(shardId, missing);
@@ -158,7 +163,12 @@ final class ReplayRun extends TraceRun {
                 }
             }
         }
-        term.loop.requestRun();
+        driver.requestStep();
+    }
+
+    /** Returns whether the round has been at work for so long that the periodic reconciliation is soon enough. */
+    boolean isInLongRound() {
+        return isRoundStarted() && getDirective().attempt() == null && !isSettled() && driver.hasWorkedLong();
     }
 
     /** Returns {@code other} with what this run needs of the shard. */
@@ -213,8 +223,6 @@ final class ReplayRun extends TraceRun {
                     window.round(), window.endOffset(), takesCut ? cutTimestamp : window.cutTimestamp(), decision));
         }
         driver.throttles.setWindow(getEngineDirective().throttleWindow(), term.node.getMonotonicMillis());
-        driver.exchange.sendMessages();
-        driver.revisions.sendChunks();
         saveMemberChanges(memberChanges.size());
     }
 

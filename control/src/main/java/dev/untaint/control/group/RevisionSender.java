@@ -1,12 +1,14 @@
 package dev.untaint.control.group;
 
 import dev.untaint.analysis.history.StreamState;
+import dev.untaint.analysis.trace.closure.TraceOutput;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.protocol.message.StreamMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -19,10 +21,17 @@ final class RevisionSender {
     /** The engine adds revisions until this much waits for a shard. */
     private static final long BUFFERED_BYTES = 2 << 20;
 
+    /** Revisions of this size gain nothing by waiting for more. */
+    private static final long BULK_BYTES = 32 << 10;
+
     private static final class Channel {
         final SendWindow window = new SendWindow(WINDOW_CHUNKS);
         final List<byte[]> unacknowledged = new ArrayList<>();
         long bufferedBytes;
+        long writerEpoch;
+
+        /** Of the last output that had revisions for the shard. */
+        long outputBytes;
     }
 
     private final GroupTerm term;
@@ -34,11 +43,21 @@ final class RevisionSender {
         this.runId = runId;
     }
 
-    /** {@code records} is encoded by {@link StreamRecord.Revised#CHUNK_CODEC}. */
-    void addChunk(int shardId, byte[] records) {
-        Channel channel = channels.computeIfAbsent(shardId, _ -> new Channel());
-        channel.unacknowledged.add(records);
-        channel.bufferedBytes += records.length;
+    /** Takes the chunks of one output of the engine, which are encoded by {@link StreamRecord.Revised#CHUNK_CODEC}. */
+    void addChunks(List<TraceOutput.Chunk> chunks) {
+        chunks.forEach(chunk -> channels.computeIfAbsent(chunk.shardId(), _ -> new Channel()).outputBytes = 0);
+        for (TraceOutput.Chunk chunk : chunks) {
+            Channel channel = Objects.requireNonNull(channels.get(chunk.shardId()));
+            channel.unacknowledged.add(chunk.items());
+            channel.bufferedBytes += chunk.items().length;
+            channel.outputBytes += chunk.items().length;
+        }
+    }
+
+    /** Returns whether the shard's revisions arise so quickly that they would fill the engine's queue if they waited. */
+    boolean hasBulkRevisions(int shardId) {
+        Channel channel = channels.get(shardId);
+        return channel != null && channel.outputBytes >= BULK_BYTES;
     }
 
     boolean hasCapacity(int shardId) {
@@ -77,6 +96,10 @@ final class RevisionSender {
         channels.forEach((shardId, channel) -> {
             StreamState stream = term.state.getStream(shardId);
             long acknowledgedCount = channel.window.getAcknowledgedCount();
+            if (stream.writerEpoch() != channel.writerEpoch) {
+                channel.writerEpoch = stream.writerEpoch();
+                channel.window.rewind();
+            }
             if (stream.open()) {
                 channel.window.sendItems(
                         acknowledgedCount + channel.unacknowledged.size(),

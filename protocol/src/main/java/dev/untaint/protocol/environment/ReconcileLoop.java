@@ -5,7 +5,7 @@ package dev.untaint.protocol.environment;
  * owner thread, and ends with the leader's term.
  */
 public final class ReconcileLoop {
-    private static final long PERIOD_MILLIS = 50;
+    public static final long PERIOD_MILLIS = 50;
 
     private final Clock clock;
     private final Runnable reconcile;

@@ -269,10 +269,10 @@ public sealed interface ControlMessage extends Message {
 
     /**
      * Batch {@code index}, from 0, that the sender's replay engine has for the receiver's. A {@link MembersAck}
-     * acknowledges it.
+     * acknowledges it, or the {@code receivedCount} of a batch in the other direction.
      */
     @Tag(39)
-    record ReplayBatch(Stamp runId, long index, long round, int decisionSequence, byte[] content)
+    record ReplayBatch(Stamp runId, long index, long round, int decisionSequence, byte[] content, long receivedCount)
             implements ExchangeMessage {}
 
     /** A message between the leaders of one run. */
