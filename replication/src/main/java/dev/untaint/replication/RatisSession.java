@@ -323,6 +323,7 @@ final class RatisSession implements Closeable {
         preVoteDelay.recordLeaderRequest();
         electionTimeout.recordLeader();
         if (request.getEntriesCount() > 0) {
+            driver.getProgress().recordCommand();
             driver.getProgress().setLastIndex(request.getEntriesList().getLast().getIndex());
         }
         AppendEntriesReplyProto reply;

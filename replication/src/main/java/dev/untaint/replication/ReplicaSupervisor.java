@@ -118,8 +118,10 @@ final class ReplicaSupervisor implements RaftReplica {
             throw new IllegalArgumentException(
                     "command must have at most " + MAX_COMMAND_BYTES + " bytes, got " + command.length);
         }
-        Proposer proposer = findProposer();
-        if (proposer != null && proposer.getTerm() == term) {
+        StateMachineDriver current = driver;
+        Proposer proposer = current == null ? null : current.getProposer();
+        if (current != null && proposer != null && proposer.getTerm() == term) {
+            current.getProgress().recordCommand();
             proposer.propose(command);
         }
     }
@@ -134,6 +136,12 @@ final class ReplicaSupervisor implements RaftReplica {
     public long getAppliedIndex() {
         StateMachineDriver current = driver;
         return current == null ? -1 : current.getAppliedIndex();
+    }
+
+    @Override
+    public long getCommandAgeMillis() {
+        StateMachineDriver current = driver;
+        return current == null ? 0 : current.getProgress().getCommandAgeMillis();
     }
 
     @Override

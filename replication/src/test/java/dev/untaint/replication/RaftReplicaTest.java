@@ -69,6 +69,24 @@ class RaftReplicaTest {
         group.assertConverges();
     }
 
+    /** A new leader counts the leases of its predecessor from that time. */
+    @Test
+    void commandAgeOfEachReplicaEndsAtItsLastCommand() {
+        TestGroup.waitUntil(
+                "the commands have aged",
+                () -> group.getReplicas().stream()
+                        .allMatch(replica -> replica.getLog().getCommandAgeMillis() > 300));
+        long startNanos = System.nanoTime();
+
+        group.commitCommands(1);
+        group.assertConverges();
+
+        for (TestReplica replica : group.getReplicas()) {
+            long ageMillis = replica.getLog().getCommandAgeMillis();
+            assertThat(ageMillis).isLessThanOrEqualTo((System.nanoTime() - startNanos) / 1_000_000);
+        }
+    }
+
     @Test
     void requestedCheckpointCoversAllAppliedEntriesAndIsRestored() throws IOException {
         for (TestReplica replica : group.getReplicas()) {

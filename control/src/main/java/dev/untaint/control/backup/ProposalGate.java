@@ -56,6 +56,11 @@ final class ProposalGate implements ReplicatedLog {
     }
 
     @Override
+    public long getCommandAgeMillis() {
+        return log.getCommandAgeMillis();
+    }
+
+    @Override
     public int getLeaderReplica() {
         return log.getLeaderReplica();
     }

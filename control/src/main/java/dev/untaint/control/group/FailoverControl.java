@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * failed. It lasts for one term, and needs no coordinator. An offer grants nothing: {@link StreamSession#onOpen} does.
  *
  * <p>An owner counts as failed only if it was unresponsive for a whole lease during which this leader ran and the
- * standby reached it. So a stall or a partition of the group itself moves no shard.
+ * standby reached it. So a stall or a partition of the group itself moves no shard. The election counts towards that
+ * time only if the standby reaches the new leader at once, and the owner does not.
  */
 final class FailoverControl {
     private static final long STANDBY_TIMEOUT_MILLIS = 1_200;
@@ -26,6 +27,9 @@ final class FailoverControl {
     private static final long PAUSE_MILLIS = 250;
     /** A standby that looks for the leader reaches a new one within this time, unless the network fails. */
     private static final long DISCOVERY_MILLIS = 500;
+
+    /** A running owner answers one of the directives in this time, if the network has recovered for it too. */
+    private static final long MIN_WITNESS_MILLIS = 250;
     /**
      * If at least this many owners and more than half of all are unresponsive, the network is the likelier cause,
      * unless the loss of one failure domain explains it.
@@ -37,7 +41,7 @@ final class FailoverControl {
     /** A {@code replacement} came to a vacant stream with an empty store, so no partition has just ended for it. */
     private record Standby(
             int nodeId,
-            long presentSinceMillis,
+            long witnessEndMillis,
             long lastMessageMillis,
             boolean current,
             boolean claiming,
@@ -49,15 +53,13 @@ final class FailoverControl {
     private final Map<Integer, Long> nextOfferMillisByShard = new HashMap<>();
     private final Map<Integer, Long> cutOffMillisByShard = new HashMap<>();
     private final Map<Integer, String> ownerDomainsByShard = new HashMap<>();
-    private final long startMillis;
     private long reconcileMillis;
     private long massFailureUntilMillis = Long.MIN_VALUE;
 
     FailoverControl(GroupTerm term, Map<Integer, ShardSession> sessions) {
         this.term = term;
         this.sessions = sessions;
-        startMillis = term.node.getMonotonicMillis();
-        reconcileMillis = startMillis;
+        reconcileMillis = term.startMillis;
     }
 
     /**
@@ -80,12 +82,14 @@ final class FailoverControl {
         int nodeId = term.node.shardAddresses().getNodeId(shardId);
         Map<Integer, Standby> standbys = standbysByShard.computeIfAbsent(shardId, _ -> new TreeMap<>());
         Standby previous = standbys.get(nodeId);
-        long arrivalMillis = now - startMillis <= DISCOVERY_MILLIS ? startMillis : now;
+        long witnessEndMillis = now - term.startMillis <= DISCOVERY_MILLIS
+                ? Math.max(term.inheritedMillis + Leases.EXPIRY_MILLIS, now + MIN_WITNESS_MILLIS)
+                : now + Leases.EXPIRY_MILLIS;
         standbys.put(
                 nodeId,
                 new Standby(
                         nodeId,
-                        previous == null ? arrivalMillis : previous.presentSinceMillis,
+                        previous == null ? witnessEndMillis : previous.witnessEndMillis,
                         now,
                         current,
                         claiming,
@@ -167,7 +171,10 @@ final class FailoverControl {
         if (gapMillis == 0) {
             return;
         }
-        detectMassFailure(now);
+        // At the start of a term, no owner has had the time to respond.
+        if (now - term.startMillis >= Leases.EXPIRY_MILLIS / 2 || now - term.inheritedMillis >= Leases.EXPIRY_MILLIS) {
+            detectMassFailure(now);
+        }
         standbysByShard.values().removeIf(standbys -> {
             standbys.values().removeIf(standby -> now - standby.lastMessageMillis > STANDBY_TIMEOUT_MILLIS);
             return standbys.isEmpty();
@@ -265,6 +272,6 @@ final class FailoverControl {
     }
 
     private static boolean hasWitnessedLease(Standby standby, long nowMillis) {
-        return nowMillis - standby.presentSinceMillis >= Leases.EXPIRY_MILLIS;
+        return nowMillis >= standby.witnessEndMillis;
     }
 }

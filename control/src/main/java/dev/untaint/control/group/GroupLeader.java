@@ -78,13 +78,13 @@ final class GroupLeader {
         failover = new FailoverControl(term, sessions);
         policy = new PolicyParticipant(term, sessions.values(), participant.getRuns());
         state.getStreams().forEach(stream -> initialStreams.put(stream.shardId(), stream));
-        addSessions();
+        addSessions(term.inheritedMillis);
         initialShardIds = Set.copyOf(sessions.keySet());
     }
 
     /** The owned history is replaced whenever the set of streams changes. */
     @SuppressWarnings("ReferenceEquality")
-    private void addSessions() {
+    private void addSessions(long renewalMillis) {
         GroupLayout layout = term.state.getLayout();
         if (layout.getOwnedHistory() != sessionsHistory) {
             sessionsHistory = layout.getOwnedHistory();
@@ -93,7 +93,7 @@ final class GroupLeader {
                 if (layout.holdsStream(shard.id())) {
                     sessions.computeIfAbsent(
                             shard.id(),
-                            _ -> new ShardSession(term, shard, () -> {
+                            _ -> new ShardSession(term, shard, renewalMillis, () -> {
                                 failover.onAppended(shard.id());
                                 reconcileIfActive();
                             }));
@@ -111,7 +111,7 @@ final class GroupLeader {
     }
 
     void onApplied() {
-        addSessions();
+        addSessions(term.node.getMonotonicMillis());
         term.onApplied();
     }
 
@@ -162,6 +162,7 @@ final class GroupLeader {
             copyTarget.onShardMessage(shardId, message);
             return;
         }
+        session.getStream().onMessage();
         switch (message) {
             case StreamMessage.Append append -> session.getStream().onAppend(append);
             case StreamMessage.OpenStream open

@@ -3,6 +3,7 @@ package dev.untaint.control.group;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.protocol.environment.CorruptHistoryException;
+import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.protocol.environment.ReconcileLoop;
 import dev.untaint.protocol.environment.ReplicatedLog;
@@ -19,6 +20,9 @@ import java.util.function.Supplier;
 
 /** What the parts of a group's leader share during one term. It runs on the owner thread. */
 final class GroupTerm {
+    /** However long the election took, a running owner gets two heartbeats to reach the new leader. */
+    private static final long MAX_INHERITED_MILLIS = Leases.EXPIRY_MILLIS - 2 * Leases.HEARTBEAT_MILLIS;
+
     final LogNodeContext node;
     final GroupState state;
     final ReplicatedLog log;
@@ -26,13 +30,20 @@ final class GroupTerm {
     final ReconcileLoop loop;
     final TimelineRecorder timelines;
 
+    final long startMillis;
+
+    /**
+     * The earlier leaders had received every append that they acknowledged at this time. It is at most {@link
+     * #MAX_INHERITED_MILLIS} before the start.
+     */
+    final long inheritedMillis;
+
     /** The drivers that have a reservation of the memory budget. */
     final List<TracingDriver> tracerDrivers = new ArrayList<>();
 
     /** One entry for each unapplied proposal. The log applies them in order. */
     private final ArrayDeque<Runnable> continuations = new ArrayDeque<>();
 
-    private final long startMillis;
     private long stampCount;
     private long latestRequestMillis;
 
@@ -48,7 +59,9 @@ final class GroupTerm {
         this.state = state;
         this.log = log;
         this.number = number;
+        long commandAgeMillis = log.getCommandAgeMillis();
         startMillis = node.getMonotonicMillis();
+        inheritedMillis = startMillis - Math.min(commandAgeMillis, MAX_INHERITED_MILLIS);
         this.loop = new ReconcileLoop(node.environment().clock(), reconcile);
     }
 

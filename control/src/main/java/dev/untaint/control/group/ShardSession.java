@@ -45,11 +45,11 @@ final class ShardSession {
     /** No status acknowledges a layout, so a new one is repeated for a while. */
     private long layoutMillis = Long.MIN_VALUE / 2;
 
-    ShardSession(GroupTerm term, ShardInfo shard, Runnable onAppended) {
+    ShardSession(GroupTerm term, ShardInfo shard, long renewalMillis, Runnable onAppended) {
         this.term = term;
         this.shard = shard;
         this.outputLookups = new OutputLookups(term, shard);
-        this.stream = new StreamSession(term, shard, onAppended);
+        this.stream = new StreamSession(term, shard, renewalMillis, onAppended);
     }
 
     int getId() {

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's side of one stream: who owns it, its lease, and its appends and fetches. It lasts for one term.
  *
- * <p>The lease is counted from when an append is received, which is later than the shard counts it, and from the start
- * of the term, because the previous leader may have granted one.
+ * <p>The lease is counted from when an append is received, which is later than the shard counts it. A lease of an
+ * earlier term is counted from when this replica received the last command, since each acknowledged append is one.
  */
 final class StreamSession {
     private static final Logger LOG = LoggerFactory.getLogger(StreamSession.class);
@@ -62,13 +62,14 @@ final class StreamSession {
 
     private boolean ackScheduled;
 
-    StreamSession(GroupTerm term, ShardInfo shard, Runnable onAppended) {
+    /** No other leader has renewed the lease after {@code renewalMillis}. */
+    StreamSession(GroupTerm term, ShardInfo shard, long renewalMillis, Runnable onAppended) {
         this.term = term;
         this.shard = shard;
         this.onAppended = onAppended;
         heardMillis = term.node.getMonotonicMillis();
-        responseMillis = heardMillis;
-        leaseEndMillis = heardMillis
+        responseMillis = renewalMillis;
+        leaseEndMillis = renewalMillis
                 + Leases.getExpiryMillis(term.state.getStreamOwners().getLeaseExtensionMillis(shard.id()));
         term.node
                 .shardAddresses()
@@ -107,6 +108,15 @@ final class StreamSession {
         boolean resending = now - resendMillis < Leases.EXPIRY_MILLIS;
         return !mayHoldLease()
                 && getUnresponsiveMillis(now) >= Leases.getExpiryMillis(resending ? Leases.MAX_EXTENSION_MILLIS : 0);
+    }
+
+    /** Call it for each message of the shard. An owner that reaches this leader has not failed with the last one. */
+    void onMessage() {
+        if (responseMillis < term.startMillis
+                && term.node.shardAddresses().getNodeId(shard.id())
+                        == term.node.shardAddresses().getOwnerNodeId(shard.id())) {
+            responseMillis = term.startMillis;
+        }
     }
 
     void onAppendDropped() {

@@ -15,6 +15,11 @@ record ShiftedTermLog(ReplicatedLog log, long termOffset) implements ReplicatedL
     }
 
     @Override
+    public long getCommandAgeMillis() {
+        return log.getCommandAgeMillis();
+    }
+
+    @Override
     public int getLeaderReplica() {
         return log.getLeaderReplica();
     }

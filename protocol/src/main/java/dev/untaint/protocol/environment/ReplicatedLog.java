@@ -19,6 +19,14 @@ public interface ReplicatedLog {
         return -1;
     }
 
+    /**
+     * Returns a lower bound of the time since any command in this replica's log was proposed, by whichever leader. A
+     * new leader's log has all committed commands.
+     */
+    default long getCommandAgeMillis() {
+        return 0;
+    }
+
     /** Returns the replica (0 to 2) that this replica believes to be the leader, or -1. */
     int getLeaderReplica();
 

@@ -126,6 +126,11 @@ public final class ShardHost {
             forwarder.pendingReplies.setResponsive(shardId, isResponsive);
             shards.values().forEach(hosted -> hosted.shard.setResponsive(shardId, isResponsive));
         }
+
+        @Override
+        public void onWithheld(Routed message) {
+            host.environment.clock().schedule(0, () -> onUndelivered(message));
+        }
     }
 
     /** {@code onMember} gets each member of the cluster that is new or has changed. */

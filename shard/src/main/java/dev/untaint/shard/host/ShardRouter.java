@@ -1,5 +1,6 @@
 package dev.untaint.shard.host;
 
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.PlacementTable;
@@ -12,9 +13,12 @@ import dev.untaint.protocol.message.Routed;
 import dev.untaint.protocol.message.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the messages of a process's shards to the processes that host the receivers. It runs on the owner thread.
@@ -23,6 +27,9 @@ import java.util.stream.IntStream;
  * placement table carry. A wrong route costs only time, since a process refuses calls for a shard that it does not
  * serve. If the owner refuses or stays silent, a probe goes to every process that may have taken the shard, so routes
  * also heal without the metadata group.
+ *
+ * <p>A command's call is lost if it is sent to an owner that has failed. So while one request to another failure domain
+ * is unanswered and all its processes are silent, such a call is returned to its sender, and a probe goes in its place.
  */
 final class ShardRouter {
     /** A shard counts as unresponsive if nothing has arrived from it for this many ticks after a request. */
@@ -46,6 +53,14 @@ final class ShardRouter {
 
         /** Reports a request without a reply, and a reply that arrives after that. */
         void setResponsive(int shardId, boolean isResponsive);
+
+        /** Takes back a message that was not sent. Its sender is still running, and must not be called now. */
+        void onWithheld(Routed message);
+    }
+
+    private static final class FailureDomain {
+        long messageTick;
+        boolean silent;
     }
 
     private static final class Route {
@@ -60,6 +75,10 @@ final class ShardRouter {
 
         long lastProbeTick;
         int siblingIndex;
+
+        /** That of the owner, once the placement table has it. */
+        @Nullable FailureDomain domain;
+
         boolean watched;
         boolean unresponsive;
 
@@ -79,6 +98,7 @@ final class ShardRouter {
     private final Listener listener;
     private final Int2ObjectOpenHashMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private final List<Route> watchedRoutes = new ArrayList<>();
+    private final Map<String, FailureDomain> domainsByName = new HashMap<>();
     private long tick = 1;
 
     ShardRouter(int nodeId, Network network, PlacementTable table, Supplier<Topology> topology, Listener listener) {
@@ -100,6 +120,11 @@ final class ShardRouter {
             return;
         }
         Route route = getRoute(receiverId);
+        if (isInSilentDomain(route) && isUnrepeatable(message)) {
+            listener.onWithheld(routed);
+            send(senderId, writerEpoch, receiverId, new CallMessage.Probe());
+            return;
+        }
         network.send(route.nodeId, routed);
         if (message instanceof CallMessage.Probe) {
             recordProbe(route);
@@ -118,6 +143,36 @@ final class ShardRouter {
                 route.watched = true;
                 watchedRoutes.add(route);
             }
+        }
+    }
+
+    /** A forwarded request does not say whether it is a query. */
+    private static boolean isUnrepeatable(ShardMessage message) {
+        return switch (message) {
+            case CallMessage.Invoke invoke -> !Ids.isQuery(invoke.request().id());
+            case CallMessage.Forward forward -> forward.idempotencyKey() == null;
+            default -> false;
+        };
+    }
+
+    private boolean isInSilentDomain(Route route) {
+        FailureDomain domain = findDomain(route);
+        return domain != null && domain.silent;
+    }
+
+    private @Nullable FailureDomain findDomain(Route route) {
+        Member owner = route.domain == null ? table.findMember(route.nodeId) : null;
+        if (owner != null) {
+            route.domain = domainsByName.computeIfAbsent(owner.failureDomain(), _ -> new FailureDomain());
+        }
+        return route.domain;
+    }
+
+    private void recordSilence(Route route) {
+        FailureDomain domain = findDomain(route);
+        Member self = table.findMember(nodeId);
+        if (domain != null && self != null && !domain.equals(domainsByName.get(self.failureDomain()))) {
+            domain.silent |= tick - domain.messageTick >= UNRESPONSIVE_TICKS;
         }
     }
 
@@ -156,6 +211,11 @@ final class ShardRouter {
             changeRoute(route, senderNodeId, message.writerEpoch());
         }
         if (senderNodeId == route.nodeId) {
+            FailureDomain domain = findDomain(route);
+            if (domain != null) {
+                domain.messageTick = tick;
+                domain.silent = false;
+            }
             boolean isLate = route.unresponsive && !route.refusing;
             route.waitTickCount = 0;
             route.refusing = message.body() instanceof CallMessage.Refused;
@@ -208,6 +268,7 @@ final class ShardRouter {
             if (route.waitTickCount > 0 && route.waitTickCount++ == UNRESPONSIVE_TICKS) {
                 route.unresponsive = true;
                 recordProbe(route);
+                recordSilence(route);
                 listener.setResponsive(route.shardId, false);
             }
             if (route.waitTickCount > UNRESPONSIVE_TICKS && mayHaveMoved(route)) {
@@ -222,6 +283,7 @@ final class ShardRouter {
     private void changeRoute(Route route, int ownerNodeId, long writerEpoch) {
         int previousNodeId = route.nodeId;
         route.nodeId = ownerNodeId;
+        route.domain = null;
         route.writerEpoch = writerEpoch;
         route.unresponsive = false;
         route.refusing = false;

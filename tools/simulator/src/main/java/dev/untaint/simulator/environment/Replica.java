@@ -23,12 +23,17 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     private boolean hasBeenCurrent;
     private long leaderTerm = NOT_LEADING;
     private long pendingBytes;
+
+    /** The time of this replica's start, or of its last proposal. */
+    private long proposalMicros;
+
     private int leaderReplica = -1;
     private long stepDownMicros = Long.MAX_VALUE;
 
     Replica(ReplicaSet<M> replicaSet, LogNodeContext node, SimulatedProcess process, ReplicaSet.SavedState<M> saved) {
         hasBeenCurrent = replicaSet.hasCurrentReplica();
         this.replicaSet = replicaSet;
+        proposalMicros = replicaSet.getMicros();
         this.node = node;
         this.process = process;
         stateMachine = saved.checkpoint().restore(node, this);
@@ -111,6 +116,7 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     public void propose(long term, byte[] command) {
         if (term == leaderTerm) {
             pendingBytes += command.length;
+            proposalMicros = replicaSet.getMicros();
             replicaSet.propose(term, command);
         }
     }
@@ -123,6 +129,12 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     @Override
     public long getAppliedIndex() {
         return appliedCount - 1L;
+    }
+
+    @Override
+    public long getCommandAgeMillis() {
+        return (replicaSet.getMicros() - Math.max(proposalMicros, replicaSet.getCommittedProposalMicros()))
+                / EventQueue.MICROS_PER_MILLI;
     }
 
     @Override

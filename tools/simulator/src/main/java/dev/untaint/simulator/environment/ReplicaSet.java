@@ -41,6 +41,13 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     private LossAcceptance lossAcceptance = LossAcceptance.NONE;
     private final long[] fsyncDelaysMicros = new long[NodeIds.REPLICA_COUNT];
     private final long[] durableIndexes = new long[NodeIds.REPLICA_COUNT];
+
+    /** The time of each of {@link #proposals}. */
+    private final List<Long> proposalMicros = new ArrayList<>();
+
+    /** When the last command was proposed that its own leader has committed. */
+    private long committedProposalMicros;
+
     private long proposalCount;
     private int transferCount;
     private long term;
@@ -156,7 +163,7 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
         long electedTerm = ++term;
         events.log(() -> name + " elects " + elected.getNodeId() + " for term " + electedTerm);
         commitProposals(events.getRandom().nextInt(proposals.size() + 1));
-        proposals.clear();
+        clearProposals();
         leader = elected;
         postponeElection();
         int entryCount = entries.size();
@@ -178,7 +185,7 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     public void replaceEntries(List<Entry> copy) {
         entries.clear();
         entries.addAll(copy);
-        proposals.clear();
+        clearProposals();
         Collections.fill(savedStates, emptyState);
         leader = null;
         term = copy.isEmpty() ? 0 : copy.getLast().term();
@@ -213,9 +220,24 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     void propose(long proposalTerm, byte[] command) {
         if (proposalTerm == term) {
             proposals.add(command);
+            proposalMicros.add(events.getMicros());
             proposalCount++;
             scheduleCommit();
         }
+    }
+
+    private void clearProposals() {
+        proposals.clear();
+        proposalMicros.clear();
+    }
+
+    long getMicros() {
+        return events.getMicros();
+    }
+
+    /** A real replica receives a command later than this, and also counts those that were never acknowledged. */
+    long getCommittedProposalMicros() {
+        return committedProposalMicros;
     }
 
     void onStepDown(long formerTerm) {
@@ -238,7 +260,9 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
             return;
         }
         boolean isPartial = events.drawBoolean(PARTIAL_BATCH_PROBABILITY);
-        commitProposals(isPartial ? 1 + events.getRandom().nextInt(proposals.size()) : proposals.size());
+        int count = isPartial ? 1 + events.getRandom().nextInt(proposals.size()) : proposals.size();
+        committedProposalMicros = proposalMicros.get(count - 1);
+        commitProposals(count);
         int entryCount = entries.size();
         current.getProcess().executeAfter(events.getRandom().nextLong(50, 1_000), () -> current.applyUpTo(entryCount));
         scheduleCommit();
@@ -248,6 +272,7 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
         List<byte[]> batch = proposals.subList(0, count);
         Entry entry = new Entry(term, List.copyOf(batch));
         batch.clear();
+        proposalMicros.subList(0, count).clear();
         entries.add(entry);
         onCommit.accept(entry.commands());
     }
