@@ -295,6 +295,8 @@ final class RepairScheduler {
         } else if (counts.getRerunRequests() > queued.maxRerunRequests()) {
             return "the replay reruns " + counts.getRerunRequests() + " requests, and at most "
                     + queued.maxRerunRequests() + " were approved";
+        } else if (queued.releasesHeld() && Confirmation.mayRepeatLostRelease(counts)) {
+            return "release_held is refused: " + Confirmation.LOST_RELEASE_TEXT;
         }
         return Confirmation.listMissing(counts, queued.confirmations()).stream()
                 .map(missing -> missing.describeCases(counts) + ", which requires " + missing.getApiName())

@@ -25,6 +25,11 @@ public enum Confirmation {
             + " be the timers and jobs of honest requests from before the range. The list `marked-children` has"
             + " them, with the roots that a new plan can exclude");
 
+    /** Why a repair for which {@link #mayRepeatLostRelease} holds releases its rows only one by one. */
+    public static final String LOST_RELEASE_TEXT =
+            "after an accepted loss, the repair may hold again what was released or signed off before."
+                    + " Compare its rows with the audit log, and release them by effect_ids";
+
     private static final int MAX_DESCRIBED_SUBJECTS = 10;
 
     private final String descriptionFormat;
@@ -42,6 +47,11 @@ public enum Confirmation {
         return Arrays.stream(values())
                 .filter(confirmation -> !given.contains(confirmation) && confirmation.countCases(counts) > 0)
                 .toList();
+    }
+
+    /** Returns whether the log may have lost the release of work that a repair with {@code counts} holds. */
+    public static boolean mayRepeatLostRelease(TraceCounts counts) {
+        return ALLOW_HISTORY_GAPS.countCases(counts) > 0;
     }
 
     /** Returns the name of the admin API's parameter. */

@@ -246,6 +246,30 @@ class LostReplayTest {
     }
 
     @Test
+    void reapplicationIsNotAppliedTogetherWithARelease() {
+        var scenario = new Scenario();
+        var emit = new Instruction.Emit(EffectType.PAYOUT, 0, "80");
+        scenario.runCommand(FORGER, B, set(1));
+        scenario.runCommand(USER, B, GET, new Instruction.Choose(List.of(List.of(emit), List.of())));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        scenario.releaseHeldWork();
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        administrator.setReleaseProbability(1);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("80");
+        administrator.setReleaseProbability(0);
+        administrator.submitAfter(0, administrator.createApply(repairId + 1, Long.MAX_VALUE));
+        scenario.waitUntil(
+                "the reapplication is done",
+                () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
+        scenario.runFor(5_000);
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("80");
+    }
+
+    @Test
     @ExpectedFailure(message = "the payments")
     void reapplicationDoesNotHoldAReleasedEmitAgain() {
         var scenario = new Scenario();

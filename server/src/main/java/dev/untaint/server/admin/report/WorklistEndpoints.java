@@ -9,6 +9,7 @@ import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.Fork;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.SignOff;
@@ -240,11 +241,11 @@ public final class WorklistEndpoints {
         Set<Long> ids = request.effectIds == null
                 ? Set.of()
                 : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
+        RepairStatus status = local.getStatus(Parameters.getRepairId(context));
         if (ids.isEmpty()
-                && local.getStatus(Parameters.getRepairId(context)).repair().kind() == RepairKind.REAPPLY) {
-            throw ApiException.createConflict(
-                    "nothing is released: a reapply holds again what was released or signed off before the loss."
-                            + " Compare its rows with the audit log, and release them by effect_ids");
+                && (status.repair().kind() == RepairKind.REAPPLY
+                        || Confirmation.mayRepeatLostRelease(status.counts()))) {
+            throw ApiException.createConflict("nothing is released: " + Confirmation.LOST_RELEASE_TEXT);
         }
         HeldReleases releases = createReleases(context, section, view);
         for (long id : ids) {
