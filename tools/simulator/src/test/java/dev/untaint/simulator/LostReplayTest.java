@@ -260,8 +260,9 @@ class LostReplayTest {
         scenario.restoreAndAcceptLoss(backup);
 
         assertThat(scenario.listDeliveredPayloads()).containsExactly("80");
-        administrator.setReleaseProbability(0);
-        administrator.submitAfter(0, administrator.createApply(repairId + 1, Long.MAX_VALUE));
+        List<Confirmation> confirmations = List.of(Confirmation.ALLOW_HISTORY_GAPS);
+        administrator.submitAfter(
+                0, new MetadataCommand.Apply(repairId + 1, Long.MAX_VALUE, Long.MAX_VALUE, confirmations, false));
         scenario.waitUntil(
                 "the reapplication is done",
                 () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
