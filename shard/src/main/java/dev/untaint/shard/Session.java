@@ -200,6 +200,7 @@ final class Session extends SessionScope {
             calls.callerChecks.repeatChecks();
         }
         calls.admission.retryParkedCalls();
+        calls.reconciliations.onTick();
         calls.pendingReplies.onTick(nowMillis);
         ingress.onTick(nowMillis);
         recovery.onTick(nowMillis);

@@ -86,6 +86,11 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
+    public void onKeyPaired(String key) {
+        session.calls.reconciliations.wakeWaiters(key);
+    }
+
+    @Override
     public int getDueReconciliationCount() {
         return session.calls.reconciliations.getRepairDueCount();
     }

@@ -7,6 +7,7 @@ import dev.untaint.model.repair.Finding;
 import dev.untaint.shard.effect.IrreversibleIndex;
 import dev.untaint.shard.effect.PairingPlanner;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,25 @@ class EffectFindingsTest extends PairingFixture {
         group.commit();
         finishRepair();
         assertThat(group.summary.heldWork()).isEmpty();
+    }
+
+    /** The group sends a window of chunks at a time, and would otherwise wait for a pairing of the whole key each. */
+    @Test
+    void onlyTheLastChunkWaitsForTheFindings() {
+        List<Emitter> emitters = IntStream.range(0, 20)
+                .mapToObj(_ -> execute("k", "reservation", "1"))
+                .toList();
+        group.stage(emitters.getFirst().createRemoval());
+        settle();
+        group.stalled = true;
+        submit("other", "increment"); // The findings wait for its record.
+        emitters.stream().skip(1).forEach(emitter -> group.sendChunk(emitter.createRemoval()));
+        settle();
+        assertThat(group.statuses.getLast().feedChunkCount()).isEqualTo(19);
+
+        resumeLog();
+        assertThat(group.statuses.getLast().feedChunkCount()).isEqualTo(20);
+        assertThat(listFeedFindings()).containsExactly("COMPENSATED_EFFECTS 20");
     }
 
     @Test

@@ -23,6 +23,7 @@ final class FakeProcess implements Clock, Network, Background {
 
     final ArrayDeque<Sent> sent = new ArrayDeque<>();
     final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
+    long monotonicReadCount;
 
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::dueMillis).thenComparingLong(Timer::sequence));
@@ -54,6 +55,7 @@ final class FakeProcess implements Clock, Network, Background {
 
     @Override
     public long getMonotonicMillis() {
+        monotonicReadCount++;
         return nowMillis;
     }
 

@@ -13,12 +13,12 @@ final class ShardProbe {
     private @Nullable Stamp pendingStamp;
     private long pendingMillis;
     private long requestedMillis = Long.MIN_VALUE;
-    /** When the last directive was sent whose response has shown whether the owner is slow. */
+    /** When the last response arrived that has shown whether the owner is slow. */
     private long measuredMillis = Long.MIN_VALUE;
 
     private int slowCount;
 
-    /** Returns whether a directive since {@code timeMillis} has been measured, and asks for one if not. */
+    /** Returns whether such a response has arrived since {@code timeMillis}, and asks for a directive if not. */
     boolean requestMeasurement(long timeMillis) {
         requestedMillis = Math.max(requestedMillis, timeMillis);
         return measuredMillis >= timeMillis;
@@ -44,7 +44,7 @@ final class ShardProbe {
         if (pendingStamp != null && !pendingStamp.isAfter(stamp)) {
             pendingStamp = null;
             slowCount = nowMillis - pendingMillis < SLOW_MILLIS ? 0 : Math.min(slowCount + 1, SLOW_RESPONSE_COUNT);
-            measuredMillis = slowCount == 0 || isSlow() ? pendingMillis : measuredMillis;
+            measuredMillis = slowCount == 0 || isSlow() ? nowMillis : measuredMillis;
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem;
+import dev.untaint.model.store.PairingLayout;
 
 /** The messages and records that a shard and its log group first use while commands are held. */
 public final class CutoverCodecs {
@@ -21,6 +22,8 @@ public final class CutoverCodecs {
                 StreamMessage.Lookup.class,
                 StreamMessage.LookupResult.class,
                 StreamRecord.Activation.class,
+                StreamRecord.EffectsPaired.class,
+                PairingLayout.StatusMarker.class,
                 StreamRecord.RepairFinished.class);
     }
 }

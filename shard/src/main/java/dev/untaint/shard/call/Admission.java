@@ -73,7 +73,7 @@ public final class Admission {
         }
     }
 
-    /** Checks again the calls that wait for anything but a lock or a lookup. */
+    /** Checks again the calls that wait for anything but a lock, a lookup or a reconciler. */
     public void retryParkedCalls() {
         if (!parked.isEmpty()) {
             List<Call> calls = parked;
@@ -311,9 +311,11 @@ public final class Admission {
             contention.addLastWaiter(key, call);
         } else if (reservation != null && reservation.excludesCall(call)) {
             reservation.addWaiter(call);
-        } else if (!parts.repair.compensate(key, Reconciliations.isPartOfRepair(call))
-                || parts.reconciliations.holdsCall(call)
-                || !assignId(call, nowMillis)) {
+        } else if (!parts.repair.compensate(key, Reconciliations.isPartOfRepair(call))) {
+            parked.add(call);
+        } else if (parts.reconciliations.holdsCall(call)) {
+            parts.reconciliations.addWaiter(call, nowMillis);
+        } else if (!assignId(call, nowMillis)) {
             parked.add(call);
         } else {
             key.locked = true;

@@ -5,7 +5,10 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.shard.stream.Counter;
 import dev.untaint.shard.stream.ShardContext;
 
-/** Measures how long fences hold calls, which a crash loses, and records the commands that time out behind one. */
+/**
+ * Measures how long fences and a repair's reconcilers hold calls, which a crash loses, and records the commands that
+ * time out behind them.
+ */
 public final class HoldStatistics {
     private static final long MAX_BACKLOG_MILLIS = 300;
     private static final long RECOVERY_MILLIS = 1_000;
@@ -19,6 +22,8 @@ public final class HoldStatistics {
     private long longestPendingMillis;
 
     private long activationMillis = Long.MIN_VALUE;
+    /** The holds that have begun up to this time are those of the activated repair. */
+    private long lastHoldStartMillis = Long.MIN_VALUE;
 
     HoldStatistics(CallComponents parts) {
         this.parts = parts;
@@ -56,6 +61,12 @@ public final class HoldStatistics {
         }
     }
 
+    /** Like {@link #beginHold}, for a call that waits for the work of the activated repair. */
+    void beginHoldAfterActivation(Call call, long nowMillis) {
+        lastHoldStartMillis = nowMillis;
+        beginHold(call, nowMillis);
+    }
+
     /**
      * A hold ends with the call, or when its step starts or begins to wait for confirmations. So it includes the lookup
      * and the wait for the key's lock.
@@ -68,7 +79,7 @@ public final class HoldStatistics {
         long now = context.getMonotonicMillis();
         recoveryEndMillis = now + RECOVERY_MILLIS;
         long heldMillis = now - call.heldSinceMillis;
-        if (call.heldSinceMillis <= activationMillis) {
+        if (call.heldSinceMillis <= lastHoldStartMillis) {
             longestMillis = Math.max(longestMillis, heldMillis);
         } else {
             longestPendingMillis = Math.max(longestPendingMillis, heldMillis);
@@ -82,6 +93,7 @@ public final class HoldStatistics {
 
     public void onActivation() {
         activationMillis = context.getMonotonicMillis();
+        lastHoldStartMillis = activationMillis;
         longestMillis = longestPendingMillis;
         longestPendingMillis = 0;
     }

@@ -19,7 +19,9 @@ import dev.untaint.shard.stream.ShardContext;
 import dev.untaint.shard.stream.TableScan;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +48,6 @@ public final class Reconciliations {
     final class KeyQueue implements Origin {
         private final String key;
         private final ArrayDeque<EffectPairing> pairings = new ArrayDeque<>(1);
-        private boolean hasWaiters;
         private int abortedStepCount;
 
         private KeyQueue(String key) {
@@ -123,9 +124,7 @@ public final class Reconciliations {
 
         private void closeQueue() {
             queues.remove(key);
-            if (hasWaiters) {
-                session.execute(parts.admission::retryParkedCalls);
-            }
+            wakeWaiters(key);
         }
     }
 
@@ -133,6 +132,9 @@ public final class Reconciliations {
     private final SessionScope session;
     private final ShardContext context;
     private final Map<String, KeyQueue> queues = new HashMap<>();
+    /** The calls that wait for a reconciler, by key. The end of one key's reconcilers checks only its own calls. */
+    private final Map<String, List<Call>> waitersByKey = new LinkedHashMap<>();
+
     private int repairDueCount;
 
     Reconciliations(CallComponents parts) {
@@ -163,13 +165,33 @@ public final class Reconciliations {
 
     /** Returns whether the next step of {@code call} must wait for a reconciler. */
     boolean holdsCall(Call call) {
-        KeyQueue queue = queues.isEmpty() ? null : queues.get(call.key);
-        if (queue == null) {
-            return parts.repair.awaitsPairing(call.key);
+        return !(call.origin instanceof KeyQueue)
+                && (parts.repair.awaitsPairing(call.key) || (!queues.isEmpty() && queues.containsKey(call.key)));
+    }
+
+    /** Keeps a call that {@link #holdsCall} holds, until {@link #wakeWaiters} or the next tick. */
+    void addWaiter(Call call, long nowMillis) {
+        if (parts.repair.getFinishedEpoch() < parts.repair.getEpoch()) {
+            parts.holds.beginHoldAfterActivation(call, nowMillis);
         }
-        boolean isHeld = !(call.origin instanceof KeyQueue);
-        queue.hasWaiters |= isHeld;
-        return isHeld;
+        waitersByKey.computeIfAbsent(call.key, _ -> new ArrayList<>()).add(call);
+    }
+
+    /** Checks the calls of {@code key} again, unless it has due reconcilers. */
+    public void wakeWaiters(String key) {
+        List<Call> calls = queues.containsKey(key) ? null : waitersByKey.remove(key);
+        if (calls != null) {
+            session.execute(() -> calls.forEach(parts.admission::retryStep));
+        }
+    }
+
+    /** Checks all waiting calls again, since they can also time out, fail or be redirected. */
+    public void onTick() {
+        if (!waitersByKey.isEmpty()) {
+            List<List<Call>> waiters = List.copyOf(waitersByKey.values());
+            waitersByKey.clear();
+            waiters.forEach(calls -> calls.forEach(parts.admission::retryStep));
+        }
     }
 
     /** Returns whether the activated repair waits for {@code call}, so that no later fence or epoch may hold it. */

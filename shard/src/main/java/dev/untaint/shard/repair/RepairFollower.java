@@ -374,7 +374,10 @@ public final class RepairFollower {
         }
     }
 
-    /** The group decides on the findings, so it learns of a chunk or a fence only once they cover it. */
+    /**
+     * The group decides on the findings, so it learns of the last chunk or a fence only once they cover it. Earlier
+     * chunks do not wait, or each window of them would cost another pairing of their whole keys.
+     */
     private void updateFindings() {
         boolean isCommitted = directive != null && directive.epoch() > loadedEpoch;
         if (!isCommitted && work == null) {
@@ -383,6 +386,8 @@ public final class RepairFollower {
         if (isCommitted || feed.findings.isCurrent()) {
             reportedFence = reachedFence;
             feed.reportedChunkCount = feed.getChunkCount();
+        } else {
+            feed.reportedChunkCount = Math.max(feed.reportedChunkCount, feed.getChunkCount() - 1);
         }
     }
 

@@ -26,6 +26,9 @@ public interface RepairHost {
     /** Runs the reconciler of {@code pairing}, whose record has been appended, before any other call of its key. */
     void addReconciliation(EffectPairing pairing);
 
+    /** No further reconciler of the activated repair becomes due on {@code key}. */
+    void onKeyPaired(String key);
+
     /** Returns the number of the activated repair's reconcilers that have not ended. */
     int getDueReconciliationCount();
 

@@ -119,6 +119,12 @@ final class RepairPacer {
         return text;
     }
 
+    /** Begins a pause, unless one has begun. */
+    void endSlice() {
+        remainingUnits = 0;
+        var _ = hasCapacity();
+    }
+
     void charge(int units) {
         remainingUnits -= units;
     }

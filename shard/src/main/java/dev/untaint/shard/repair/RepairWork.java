@@ -140,7 +140,8 @@ final class RepairWork {
 
     private boolean maySweep() {
         return !hasLargeSweep
-                || repair.isWorkAwaited()
+                || repair.isHoldingCommands()
+                || compensations.hasAwaitedKeys()
                 || (!repair.host.hasHoldBacklog()
                         && (settlement != null
                                 || context.getMonotonicMillis() - startMillis >= MAX_SWEEP_DELAY_MILLIS));

@@ -35,7 +35,7 @@ final class StagedFeed {
     final StagedDeliveries deliveries = new StagedDeliveries();
     final FeedFindings findings;
 
-    /** The staged chunks that {@link #findings} has covered. */
+    /** It includes the last staged chunk only once {@link #findings} has covered that. */
     long reportedChunkCount;
 
     private final RepairFollower repair;
