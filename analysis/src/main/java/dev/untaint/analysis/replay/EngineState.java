@@ -90,6 +90,9 @@ final class EngineState {
         } else if (hasReplacedEngine) {
             window.resetPublishedLimit();
         }
+        if (input.endOffset() != targetOffset || input.cutTimestamp() > context.cutTimestamp) {
+            passes.stopLocalPasses();
+        }
         targetOffset = input.endOffset();
         if (context.endOffset < 0 && targetOffset >= 0) {
             context.endOffset = targetOffset;
@@ -126,7 +129,9 @@ final class EngineState {
                         || canMoveWindow()
                         || peers.canStartRelease()
                         || (isQuiescent()
-                                && (!orphansChecked || (hasUnpublishedRevisions() && !isRevisionQueueFull()))));
+                                && (!orphansChecked
+                                        || passes.mayEndLocalPass()
+                                        || (hasUnpublishedRevisions() && !isRevisionQueueFull()))));
     }
 
     /** Returns that of the oldest call that is sure to get a result or a message, or {@link Long#MAX_VALUE}. */
@@ -161,6 +166,9 @@ final class EngineState {
             long work = partitions.sum(Partition::evaluateOrphans);
             deliverMessages();
             return work;
+        } else if (passes.mayEndLocalPass()) {
+            passes.endLocalPass(this::broadcast, this::onRequestChanged);
+            return 0;
         }
         return partitions.runAll(
                 partitions.sum(Partition::getUnpublishedCount),
@@ -255,6 +263,10 @@ final class EngineState {
                                 .run(changedIds, maxTimestamp, window, partitionWork, limits.maxOutstandingItems()));
         deliverMessages();
         orphansChecked = false;
+        // An idle partition counts 1.
+        if (work > changedIds.length + partitions.all.size()) {
+            passes.recordWork();
+        }
         firstPartitionIndex = (firstPartitionIndex + (context.memory.isOutputFull() ? 1 : 0)) % partitions.all.size();
         window.addWork(work, partitions.sum(partition -> partition.calls.drainSuspectCount()), findFirstTimestamp());
         window.adaptLead(getExecutionCount(), partitions.sum(partition -> partition.calls.getRepetitionCount()));
@@ -263,6 +275,12 @@ final class EngineState {
 
     private void deliverMessages() {
         for (Partition partition : partitions.all) {
+            if (!partition.localOutbox.isEmpty() || !partition.remoteOutbox.isEmpty()) {
+                passes.recordWork();
+            }
+            if (partition.remoteOutbox.stream().anyMatch(message -> message.group() != Partition.ALL_GROUPS)) {
+                passes.stopLocalPasses();
+            }
             for (EngineMessage message : partition.localOutbox) {
                 if (message instanceof EngineMessage.Addressed addressed) {
                     partitions

@@ -16,7 +16,6 @@ import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -30,8 +29,8 @@ final class Passes {
     private final RequestTable requests;
     private final Partitions partitions;
 
-    /** By pass, from 1: the end offset when it ended. */
-    private final Map<Integer, Long> endOffsets = new HashMap<>();
+    /** By pass, from 1: the end offset when it ended. A local pass has that of the decision before it. */
+    private final NavigableMap<Integer, Long> endOffsets = new TreeMap<>();
 
     /** By pass: the timestamp of its last stop in any group. */
     private final NavigableMap<Integer, Long> lastStops = new TreeMap<>();
@@ -39,6 +38,13 @@ final class Passes {
     private int sequence;
     private int runningPass = PassDecision.NONE.getNextPass();
     private int invalidPass = Integer.MAX_VALUE;
+
+    /** See {@link PassDecision.Streak}. All are since the last decision. */
+    private StepOrder localHorizon = StepOrder.MIN;
+
+    private int localPassLimit;
+    private int localPassCount;
+    private volatile boolean hasHadWork;
 
     Passes(ReplayContext context, RequestTable requests, Partitions partitions) {
         this.context = context;
@@ -53,11 +59,15 @@ final class Passes {
         }
         sequence = decision.sequence();
         runningPass = decision.getNextPass();
+        localPassLimit = decision.streak().getLocalPassLimit(context.job.group());
+        localPassCount = 0;
+        hasHadWork = false;
         partitions.all.forEach(partition -> partition.scope.fields.discardGuesses());
         StepOrder horizon = decision.horizon();
         if (horizon == null) {
             invalidPass = invalidPass < decision.pass() ? invalidPass : Integer.MAX_VALUE;
             lastStops.tailMap(decision.pass()).clear();
+            endOffsets.tailMap(decision.pass()).clear();
             requests.undoPasses(decision.pass(), onRestored);
             requests.clearWakeups(onRestored);
             return;
@@ -67,8 +77,47 @@ final class Passes {
                     (call, wakeup) -> broadcast.accept(new EngineMessage.Sleeping(call.requestId, wakeup))));
             return;
         }
-        requests.clearWakeups(onRestored);
         endOffsets.put(decision.pass(), context.endOffset);
+        localHorizon = horizon;
+        removeStoppedRequests(decision.pass(), horizon, broadcast, onRestored);
+    }
+
+    /** Notes that a call or a fold has had work, or that this group has a record of a changed request. Any thread. */
+    void recordWork() {
+        hasHadWork = true;
+    }
+
+    boolean mayEndLocalPass() {
+        return localPassCount < localPassLimit;
+    }
+
+    /** Leaves all further passes to the coordinator, until its next decision. */
+    void stopLocalPasses() {
+        localPassLimit = 0;
+    }
+
+    /** Ends the running pass if all its stops are certain. Requires {@link #mayEndLocalPass}, and an idle engine. */
+    void endLocalPass(Consumer<EngineMessage.Broadcast> broadcast, LongConsumer onRestored) {
+        PassState state = createState();
+        StepOrder exactUntil = state.exactUntil();
+        StepOrder horizon = exactUntil.equals(StepOrder.MAX)
+                ? localHorizon
+                : StepOrder.min(localHorizon, StepOrder.create(exactUntil.epoch(), exactUntil.timestamp() - 1));
+        if (state.invalidPass() != Integer.MAX_VALUE
+                || state.firstStop().equals(StepOrder.MAX)
+                || state.firstStop().equals(PassDecision.HOLD_HORIZON)
+                || horizon.isBefore(state.firstStop())) {
+            stopLocalPasses();
+            return;
+        }
+        localPassCount++;
+        recordWork();
+        removeStoppedRequests(runningPass++, horizon, broadcast, onRestored);
+    }
+
+    private void removeStoppedRequests(
+            int pass, StepOrder horizon, Consumer<EngineMessage.Broadcast> broadcast, LongConsumer onRestored) {
+        requests.clearWakeups(onRestored);
         long lastTimestamp = -1;
         for (Partition partition : partitions.all) {
             for (Map.Entry<CallState, CallScope.Stop> entry : partition.scope.stops.entrySet()) {
@@ -76,13 +125,12 @@ final class Passes {
                 if (!horizon.isBefore(stop.order())) {
                     lastTimestamp = Math.max(lastTimestamp, stop.order().timestamp());
                     broadcast.accept(new EngineMessage.Join(
-                            entry.getKey().requestId,
-                            new Removal(MemberBatch.STOPPED, stop.reason(), decision.pass())));
+                            entry.getKey().requestId, new Removal(MemberBatch.STOPPED, stop.reason(), pass)));
                 }
             }
         }
         if (lastTimestamp >= 0) {
-            broadcast.accept(new EngineMessage.LastStop(decision.pass(), lastTimestamp));
+            broadcast.accept(new EngineMessage.LastStop(pass, lastTimestamp));
         }
     }
 
@@ -97,6 +145,9 @@ final class Passes {
 
     /** A stop may result from a new child that has since got an original, and so runs at another time. */
     private void checkRefutedChildren(CallScope scope) {
+        if (scope.refutedTimestamp == Long.MAX_VALUE) {
+            return;
+        }
         lastStops.forEach((pass, timestamp) ->
                 invalidPass = timestamp >= scope.refutedTimestamp ? Math.min(invalidPass, pass) : invalidPass);
         scope.refutedTimestamp = Long.MAX_VALUE;
@@ -112,7 +163,8 @@ final class Passes {
             return;
         }
         // A pass that has ended before this engine started is invalid already.
-        long passEndOffset = endOffsets.getOrDefault(join.pass(), Long.MAX_VALUE);
+        Map.Entry<Integer, Long> ended = endOffsets.floorEntry(join.pass());
+        long passEndOffset = ended == null ? Long.MAX_VALUE : ended.getValue();
         if (record.offset >= passEndOffset
                 && (endsProvisionalStop(record, join) || supersedesAttempt(record, passEndOffset, reader))) {
             synchronized (this) {
@@ -159,7 +211,12 @@ final class Passes {
         }
         // If all engines are idle, no call will check the remaining guesses, so the pass must go on without them.
         boolean hasGuesses = partitions.all.stream().anyMatch(partition -> partition.scope.fields.hasGuesses());
-        return new PassState(firstStop, exactUntil, hasGuesses ? Math.min(invalidPass, runningPass) : invalidPass);
+        return new PassState(
+                firstStop,
+                exactUntil,
+                hasGuesses ? Math.min(invalidPass, runningPass) : invalidPass,
+                hasHadWork ? context.job.group() : PassState.NO_GROUP,
+                localPassCount);
     }
 
     /** Returns whether the records may not show which of the request's steps follow its stop. */

@@ -263,6 +263,9 @@ final class RequestLoader {
         RecordReader reader = scope.fields.records;
         RequestIndex index = reader.getIndex(requestId);
         boolean isRemoved = requests.isRemoved(requestId);
+        if (!index.offsetsByPath().isEmpty()) {
+            passes.recordWork();
+        }
         for (LongArrayList offsets : index.offsetsByPath().values()) {
             LoadedRecord first = reader.getRecord(offsets.getLong(0));
             // The fold skips the reads of a removed request by itself.

@@ -16,7 +16,7 @@ import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.PassDecision;
-import dev.untaint.model.replay.PassState;
+import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.step.DeploymentHistory;
@@ -224,7 +224,7 @@ final class ReplayGroups {
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         double cpuSeconds = ProcessTimes.getCpuTime().minus(startCpu).toMillis() / 1e3;
-        if (groups.stream().anyMatch(group -> !group.output.pass().equals(PassState.NO_STOPS))) {
+        if (groups.stream().anyMatch(group -> !group.output.pass().firstStop().equals(StepOrder.MAX))) {
             throw new IllegalStateException("the first pass has stopped requests, expected none");
         }
         TraceCounts counts =
