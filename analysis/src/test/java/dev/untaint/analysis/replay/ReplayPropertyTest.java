@@ -7,11 +7,9 @@ import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.ReplayCounts;
 import dev.untaint.model.selector.Selector;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,27 +22,25 @@ class ReplayPropertyTest {
 
     @Test
     void agreesWithSerialOracle() {
-        runScenarios(_ -> {});
+        runScenarios(null);
     }
 
     @Test
     void agreesWithSerialOracleIfEnginesFail() {
 
         long[] counts = new long[2];
-        runScenarios(scenario -> scenario.recoveryCounts = counts);
+        runScenarios(counts);
 
         assertTrue(counts[0] >= SEED_COUNT, () -> counts[0] + " recoveries");
         assertTrue(counts[1] <= counts[0] / 50, () -> counts[1] + " restarts in " + counts[0] + " recoveries");
     }
 
-    private static void runScenarios(Consumer<Scenario> configuration) {
+    private static void runScenarios(long @Nullable [] recoveryCounts) {
         ReplayCounts total = ReplayCounts.ZERO;
         List<Throwable> failures = new ArrayList<>();
         for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT && failures.size() < 20; seed++) {
             try {
-                Scenario scenario = new Scenario(seed);
-                configuration.accept(scenario);
-                total = total.merge(scenario.run());
+                total = total.merge(new Scenario(seed, recoveryCounts).run());
             } catch (RuntimeException | AssertionError error) {
                 failures.add(new AssertionError(
                         "seed " + seed + ": "
@@ -81,12 +77,13 @@ class ReplayPropertyTest {
         long retainedFromMillis;
 
         /** Present if engines fail: the sums of the recoveries, and of the runs that had to start again. */
-        long @Nullable [] recoveryCounts;
+        final long @Nullable [] recoveryCounts;
 
         /** Of the removals and replays that are not reverted. */
         final List<Integer> standingEpochs = new ArrayList<>();
 
-        Scenario(int seed) {
+        Scenario(int seed, long @Nullable [] recoveryCounts) {
+            this.recoveryCounts = recoveryCounts;
             random = new SplittableRandom(seed);
             shape = new RandomProgram.Shape(
                     1 + random.nextInt(8),
@@ -96,7 +93,7 @@ class ReplayPropertyTest {
                     choose(0, 0, 50),
                     choose(0, 20),
                     choose(0, 10, 30));
-            cluster = new LiveCluster(random.split(), 1 + random.nextInt(3));
+            cluster = new LiveCluster(random.split(), recoveryCounts == null ? 1 + random.nextInt(3) : choose(2, 3, 3));
             List.of("command", "fixed", "query")
                     .forEach(name ->
                             cluster.code.handlers.put(name, invocation -> new RandomProgram(shape, invocation)));
@@ -104,7 +101,8 @@ class ReplayPropertyTest {
             if (random.nextInt(4) == 0) {
                 repairs.pins.add(new Pin("s0", "f0"));
             }
-            requestCount = Integer.getInteger("requestCount", choose(2, 4, 12));
+            requestCount =
+                    Integer.getInteger("requestCount", recoveryCounts == null ? choose(2, 4, 12) : choose(6, 12));
         }
 
         int choose(int... values) {
@@ -150,20 +148,6 @@ class ReplayPropertyTest {
                     : Math.max(retainedFromMillis, cluster.nowMillis - random.nextInt(5_000));
         }
 
-        void injectFailures(TestRepair repair) {
-            SplittableRandom faults = random.split();
-            int meanCallCount = choose(10, 40, 150, 500);
-            int[] remainingCount = {choose(1, 3, 10)};
-            repair.failures = () -> {
-                BitSet failed = new BitSet();
-                if (faults.nextInt(meanCallCount) == 0 && remainingCount[0]-- > 0) {
-                    faults.ints(1 + faults.nextInt(2), 0, cluster.histories.size())
-                            .forEach(failed::set);
-                }
-                return failed;
-            };
-        }
-
         ReplayCounts runRepair() {
             RepairKind kind = RepairKind.values()[standingEpochs.isEmpty() ? choose(0, 1, 1, 1) : random.nextInt(4)];
             int targetEpoch = kind.hasTarget() ? standingEpochs.get(random.nextInt(standingEpochs.size())) : 0;
@@ -178,7 +162,7 @@ class ReplayPropertyTest {
                     : EngineLimits.create(1 << 24);
             TestRepair repair = repairs.createRepair(random.split(), kind, targetEpoch, selector, limits);
             if (recoveryCounts != null && kind.replays()) {
-                injectFailures(repair);
+                repair.faults = new EngineFaults(random.split(), cluster.histories.size());
             }
             for (int roundCount = random.nextInt(3); roundCount > 0; roundCount--) {
                 cluster.nowMillis += choose(0, 3_000);

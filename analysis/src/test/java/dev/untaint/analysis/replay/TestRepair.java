@@ -55,7 +55,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +98,7 @@ final class TestRepair {
     final List<ReplayProgress> progressReports = new ArrayList<>();
     long taskCount;
 
-    /** Before each call of an engine, returns the groups whose engines fail. */
-    Supplier<BitSet> failures = BitSet::new;
+    @Nullable EngineFaults faults;
 
     long recoveryCount;
 
@@ -187,11 +185,7 @@ final class TestRepair {
             groups.forEach(group -> group.hasInput = true);
             for (int count = 0; refusal.isEmpty() && !groups.stream().allMatch(TestRepair::isSettled); count++) {
                 assertTrue(count < 1_000_000, () -> "the engines are not idle after " + taskCount + " tasks");
-                BitSet failed = failures.get();
-                if (!failed.isEmpty()) {
-                    replaceEngines(failed);
-                }
-                advance(random.nextInt(groups.size()));
+                advanceOrFail(random.nextInt(groups.size()));
                 releasesMessages |= groups.stream()
                         .allMatch(group -> !group.isRecovering
                                 || (group.output.recovery() == RecoveryState.BLOCKED && group.batches.isEmpty()));
@@ -209,6 +203,31 @@ final class TestRepair {
                     .reduce(PassState.NO_STOPS, PassState::merge)
                     .decideNext(decision, knownUntil);
         }
+    }
+
+    private void advanceOrFail(int index) {
+        advance(index, false);
+        List<PeerBatch> batches = groups.get(index).output.batches();
+        BitSet failed = faults == null ? new BitSet() : faults.drawFailures(index, batches);
+        if (!failed.get(index)) {
+            sendBatches(index);
+        }
+        if (faults != null && !failed.isEmpty() && refusal.isEmpty()) {
+            for (int other = 0; other < groups.size(); other++) {
+                if (!failed.get(other) && faults.drawDelivery()) {
+                    advance(other, true);
+                    sendBatches(other);
+                }
+            }
+            replaceEngines(failed);
+        }
+    }
+
+    private void sendBatches(int index) {
+        groups.get(index)
+                .output
+                .batches()
+                .forEach(batch -> groups.get(batch.group()).batches.add(new PeerBatch(index, batch.content())));
     }
 
     /** Also replaces the engines that are still recovering. If none survives, the run starts again. */
@@ -242,7 +261,7 @@ final class TestRepair {
                 && group.output.unsentShards().isEmpty();
     }
 
-    private void advance(int index) {
+    private void advance(int index, boolean takesAllBatches) {
         Group group = groups.get(index);
         // A group may get batches of a round before its own end offset.
         if (random.nextInt(3) == 0) {
@@ -256,16 +275,13 @@ final class TestRepair {
                 group.cutTimestamp,
                 decision,
                 index == 0 ? takeAll(markedIds) : List.of(),
-                takeSome(group.batches),
+                takesAllBatches ? takeAll(group.batches) : takeSome(group.batches),
                 takeSome(group.results),
                 random.nextBoolean() ? List.of(0, 1, 2) : List.of(),
                 new EngineView(groups.stream().map(other -> other.engineId).toList(), releasesMessages)));
         refusal = group.output.refusal();
         group.isRecovering = group.output.recovery().isRecovering();
         Optional.ofNullable(group.output.progress()).ifPresent(progressReports::add);
-        group.output
-                .batches()
-                .forEach(batch -> groups.get(batch.group()).batches.add(new PeerBatch(index, batch.content())));
         group.output.memberChanges().forEach(batch -> batch.applyTo(group.members));
         group.output.revisions().forEach(revision -> addRevision(group, revision));
         for (ExecutorPayload task : group.output.tasks()) {

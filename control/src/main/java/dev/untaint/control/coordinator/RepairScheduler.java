@@ -50,6 +50,9 @@ final class RepairScheduler {
     /** The removals whose tracer has found that they reach into a corrected history. */
     private final Set<Long> engineRemovalIds = new HashSet<>();
 
+    /** The repairs that have had a run in this term. A run that this coordinator has ended must not continue. */
+    private final Set<Long> startedIds = new HashSet<>();
+
     private List<Long> selectedIds = List.of();
     private boolean proposing;
 
@@ -191,7 +194,7 @@ final class RepairScheduler {
                         .toList());
         engineRemovalIds.retainAll(selectedIds);
         runs.values()
-                .removeIf(run -> !run.getSetup().leaders().equals(leaders)
+                .removeIf(run -> !run.tryFollowLeaders(leaders, term.node.getMonotonicMillis(), term::createStamp)
                         || !run.getSetup().declaredTypes().equals(state.getDeclaredTypes())
                         || run.getSetup().epoch() != epoch + 1
                         || (run.getPhase() != ControlMessage.RunPhase.TRACE
@@ -202,27 +205,45 @@ final class RepairScheduler {
         }
         EarlierRepairs earlier = state.getEarlierRepairs();
         for (Repair repair : selected) {
-            runs.computeIfAbsent(
-                    repair.id(),
-                    _ -> new RunControl(
-                            term.createStamp(),
-                            new ControlMessage.RunSetup(
-                                    repair.id(),
-                                    epoch + 1,
-                                    repair.selector(),
-                                    repair.getRetainedFromMillis(term.node.retentionMillis()),
-                                    leaders,
-                                    null,
-                                    earlier.listPins(repair),
-                                    state.getDeclaredTypes(),
-                                    repair.kind().replays() || engineRemovalIds.contains(repair.id())
-                                            ? earlier.createEngineSetup(repair, groups.listLostEpochs())
-                                            : null),
-                            groups,
-                            current != null && repair.id() == current.id(),
-                            term.node.getMonotonicMillis(),
-                            term::getClusterMillis));
+            if (!runs.containsKey(repair.id())) {
+                startRun(
+                        new ControlMessage.RunSetup(
+                                repair.id(),
+                                epoch + 1,
+                                repair.selector(),
+                                repair.getRetainedFromMillis(term.node.retentionMillis()),
+                                leaders,
+                                null,
+                                earlier.listPins(repair),
+                                state.getDeclaredTypes(),
+                                repair.kind().replays() || engineRemovalIds.contains(repair.id())
+                                        ? earlier.createEngineSetup(repair, groups.listLostEpochs())
+                                        : null),
+                        current != null && repair.id() == current.id());
+            }
         }
+    }
+
+    /** Continues the run of an earlier coordinator, if there is one. Does nothing until the groups have told that. */
+    private void startRun(ControlMessage.RunSetup setup, boolean applying) {
+        boolean mayContinue = setup.isRecoverable() && !startedIds.contains(setup.repairId());
+        if (mayContinue && !InheritedRun.isReported(term, setup.repairId())) {
+            return;
+        }
+        startedIds.add(setup.repairId());
+        long nowMillis = term.node.getMonotonicMillis();
+        InheritedRun inherited = mayContinue ? InheritedRun.find(term, setup, applying) : null;
+        if (inherited != null) {
+            var run = new RunControl(inherited.id(), setup, groups, applying, nowMillis, term::getClusterMillis);
+            run.continueRun(inherited, nowMillis);
+            if (run.tryFollowLeaders(setup.leaders(), nowMillis, term::createStamp)) {
+                runs.put(setup.repairId(), run);
+                return;
+            }
+        }
+        runs.put(
+                setup.repairId(),
+                new RunControl(term.createStamp(), setup, groups, applying, nowMillis, term::getClusterMillis));
     }
 
     private boolean hasRunWithCurrentPins(Repair repair) {

@@ -43,8 +43,9 @@ final class ReplayControl {
         cutTimestamp = Timestamps.createFirst(clusterMillis + FIRST_CUT_MARGIN_MILLIS);
     }
 
-    ControlMessage.EngineDirective createDirective(long completeRound) {
-        return new ControlMessage.EngineDirective(cutTimestamp, decision, convergence.getWindow(), completeRound);
+    ControlMessage.EngineDirective createDirective(ControlMessage.EngineSet engines, long completeRound) {
+        return new ControlMessage.EngineDirective(
+                cutTimestamp, decision, convergence.getWindow(), completeRound, engines);
     }
 
     /** A shard's timestamps are ahead of the time after a restart, so the cut also follows {@code reports}. */
@@ -57,6 +58,12 @@ final class ReplayControl {
         return reports.stream()
                 .mapToLong(report -> report.maxTimestamp() + 1)
                 .reduce(Timestamps.createFirst(clusterMillis + 1), Math::max);
+    }
+
+    /** The cut must move afterwards. */
+    void continueRun(InheritedRun run) {
+        cutTimestamp = run.cutTimestamp();
+        decision = run.decision();
     }
 
     long getCutTimestamp() {

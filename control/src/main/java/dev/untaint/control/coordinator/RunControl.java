@@ -6,16 +6,19 @@ import dev.untaint.model.repair.ReplayLag;
 import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.PassDecision;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.step.CodeStop;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.RunPhase;
 import dev.untaint.protocol.message.ControlMessage.RunReport;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,13 +72,18 @@ final class RunControl {
     private final LongSupplier clusterMillis;
     private final @Nullable ReplayControl replay;
     private final Stamp id;
-    private final ControlMessage.RunSetup setup;
+
     private final GroupReports groups;
     private final long startMillis;
+    private ControlMessage.RunSetup setup;
+    private EngineMembership engines;
     private DeploymentCheck.Result deployment = DeploymentCheck.Result.NO_WAITS;
 
     /** The round has waited for a deployment, so that its length says nothing about the traffic. */
     private boolean hasAwaitedDeployment;
+
+    /** Likewise for the recovery of an engine, or for a new coordinator. */
+    private boolean hasAwaitedRecovery;
 
     private RunPhase phase;
     private @Nullable Stamp attempt;
@@ -121,6 +129,68 @@ final class RunControl {
         this.groups = groups;
         this.startMillis = nowMillis;
         this.roundStartMillis = nowMillis;
+        engines = new EngineMembership(
+                setup.leaders().stream()
+                        .map(leader -> new ControlMessage.Engine(id, leader))
+                        .toList(),
+                false);
+    }
+
+    /** Continues the run of an earlier coordinator. It must directly follow the constructor, with the run's id. */
+    void continueRun(InheritedRun run, long nowMillis) {
+        LOG.info("Repair {}: the replay continues after round {}", setup.repairId(), run.round());
+        Objects.requireNonNull(replay).continueRun(run);
+        engines = new EngineMembership(run.engines(), true);
+        round = run.round();
+        completeRound = run.completeRound();
+        restartRound(nowMillis);
+    }
+
+    /** Gives each failed engine a successor. Returns false if the run must end instead. */
+    boolean tryFollowLeaders(List<ControlMessage.Leader> leaders, long nowMillis, Supplier<Stamp> createStamp) {
+        if (replay == null
+                || !setup.isRecoverable()
+                || leaders.size() != setup.leaders().size()) {
+            return setup.leaders().equals(leaders);
+        }
+        List<ControlMessage.@Nullable EngineReport> reports = new ArrayList<>();
+        for (int group = 0; group < leaders.size(); group++) {
+            RunReport report = findReport(group);
+            reports.add(report == null ? null : report.engine());
+        }
+        BitSet failed = engines.findFailedGroups(leaders, reports);
+        if (failed.isEmpty()) {
+            engines.releaseIfBlocked(reports);
+            return !hasUnconfirmedBinding(replay);
+        } else if (failed.cardinality() == leaders.size()) {
+            return false;
+        }
+        LOG.info("Repair {}: log groups {} compute their parts of the replay again", setup.repairId(), failed);
+        setup = setup.withLeaders(leaders);
+        engines.replaceEngines(failed, leaders, createStamp);
+        restartRound(nowMillis);
+        return true;
+    }
+
+    private boolean hasUnconfirmedBinding(ReplayControl control) {
+        List<RunReport> reports = streamReports().toList();
+        boolean isUnconfirmed = reports.size() == setup.leaders().size()
+                && reports.stream()
+                        .anyMatch(report ->
+                                Objects.requireNonNull(report.engine()).recovery() == RecoveryState.UNCONFIRMED)
+                && control.isQuiescent(reports, round);
+        if (isUnconfirmed) {
+            LOG.warn(
+                    "Repair {}: the replay starts again, because no caller has replaced a failed engine's binding",
+                    setup.repairId());
+        }
+        return isUnconfirmed;
+    }
+
+    /** Aborts any attempt. Only a report on the new round shows that its engine knows the present ones. */
+    private void restartRound(long nowMillis) {
+        startRound(attempt == null ? phase : RunPhase.STAGE, null, nowMillis);
+        hasAwaitedRecovery = true;
     }
 
     long getStartMillis() {
@@ -412,6 +482,7 @@ final class RunControl {
 
     private boolean isRoundDisturbed() {
         return hasAwaitedDeployment
+                || hasAwaitedRecovery
                 || ReplayControl.hasShardFailed(streamReports().toList());
     }
 
@@ -436,6 +507,7 @@ final class RunControl {
         attempt = nextAttempt;
         round++;
         hasAwaitedDeployment = false;
+        hasAwaitedRecovery = false;
         roundStartMillis = nowMillis;
         if (replay != null && nextAttempt == null) {
             replay.moveCut(clusterMillis.getAsLong(), streamReports().toList());
@@ -462,18 +534,22 @@ final class RunControl {
     ControlMessage.RunDirective createDirective(int group) {
         return new ControlMessage.RunDirective(
                 id,
-                findReport(group) == null ? setup : null,
+                findReport(group) == null && !engines.hasStarted(group) ? setup : null,
                 round,
                 phase,
                 attempt,
                 phase == RunPhase.PREPARE ? cutoverTimestamp : 0,
-                replay == null ? null : replay.createDirective(completeRound));
+                replay == null ? null : replay.createDirective(engines.getEngines(), completeRound));
     }
 
     /** Returns a value that changes with each step that the groups must hear of at once. */
     List<Object> getVersion() {
         return List.of(
-                id, round, phase, Optional.ofNullable(replay).map(control -> control.createDirective(completeRound)));
+                id,
+                round,
+                phase,
+                Optional.ofNullable(replay)
+                        .map(control -> control.createDirective(engines.getEngines(), completeRound)));
     }
 
     /** Returns a number that changes with progress. Rounds that only lead to another abort are none. */
@@ -508,14 +584,15 @@ final class RunControl {
         return report == null
                 ? null
                 : report.runs().stream()
-                        .filter(run -> run.id().equals(id))
+                        .filter(run ->
+                                run.id().equals(id) && (run.engine() == null || engines.isCurrent(group, run.engine())))
                         .findFirst()
                         .orElse(null);
     }
 
     private Stream<RunReport> streamReports() {
-        return groups.streamReports()
-                .flatMap(report -> report.runs().stream())
-                .filter(run -> run.id().equals(id));
+        return IntStream.range(0, setup.leaders().size())
+                .mapToObj(this::findReport)
+                .filter(Objects::nonNull);
     }
 }

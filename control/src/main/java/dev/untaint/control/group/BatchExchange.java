@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Carries the batches between the replay engines of one run: each exactly once, and those of one sender in order. It
- * ends with the run, which ends with any of its leaders. Owner thread only.
+ * Carries the batches between the replay engines of one run: each exactly once, and those of one sender in order. Each
+ * pair of engines has a channel, whose id is the later of their two ids. So a failed engine's messages are ignored.
+ * Owner thread only.
  */
 final class BatchExchange {
     private static final int WINDOW_BATCHES = 32;
@@ -27,6 +28,7 @@ final class BatchExchange {
 
     private static final class Peer {
         final int nodeId;
+        final Stamp channelId;
         final SendWindow window = new SendWindow(WINDOW_BATCHES);
         final List<Batch> unacknowledged = new ArrayList<>();
 
@@ -38,8 +40,9 @@ final class BatchExchange {
         long ackDueMillis = Long.MAX_VALUE;
         int unacknowledgedCount;
 
-        Peer(int nodeId) {
+        Peer(int nodeId, Stamp channelId) {
             this.nodeId = nodeId;
+            this.channelId = channelId;
         }
 
         long getSentCount() {
@@ -55,17 +58,33 @@ final class BatchExchange {
     }
 
     private final LogNodeContext node;
-    private final Stamp runId;
 
     /** By group. The entry of the own group stays empty. */
-    private final List<Peer> peers;
+    private final List<Peer> peers = new ArrayList<>();
 
     private long bufferedBytes;
 
-    BatchExchange(LogNodeContext node, Stamp runId, List<ControlMessage.Leader> leaders) {
+    BatchExchange(LogNodeContext node, List<ControlMessage.Engine> engines) {
         this.node = node;
-        this.runId = runId;
-        peers = leaders.stream().map(leader -> new Peer(leader.nodeId())).toList();
+        Stamp ownId = engines.get(node.getGroup()).id();
+        for (ControlMessage.Engine engine : engines) {
+            peers.add(new Peer(engine.leader().nodeId(), engine.id().isAfter(ownId) ? engine.id() : ownId));
+        }
+    }
+
+    /** Discards the batches from and for each engine that {@code engines} has replaced. */
+    void setEngines(List<ControlMessage.Engine> engines) {
+        for (int group = 0; group < peers.size(); group++) {
+            ControlMessage.Engine engine = engines.get(group);
+            if (engine.id().isAfter(peers.get(group).channelId)) {
+                Peer failed = peers.set(group, new Peer(engine.leader().nodeId(), engine.id()));
+                failed.unacknowledged.forEach(batch -> bufferedBytes -= batch.content().length);
+            }
+        }
+    }
+
+    boolean hasChannel(int group, Stamp id) {
+        return group < peers.size() && peers.get(group).channelId.equals(id);
     }
 
     /** Adds a batch that the engine has created in {@code round}, after the decision with {@code decisionSequence}. */
@@ -135,7 +154,7 @@ final class BatchExchange {
         for (Peer peer : peers) {
             peer.window.sendItems(peer.getSentCount(), nowMillis, index -> sendBatch(peer, index));
             if (nowMillis >= peer.ackDueMillis || peer.unacknowledgedCount >= WINDOW_BATCHES / 2) {
-                node.send(peer.nodeId, new ControlMessage.MembersAck(runId, Math.toIntExact(peer.takeAck())));
+                node.send(peer.nodeId, new ControlMessage.MembersAck(peer.channelId, Math.toIntExact(peer.takeAck())));
             }
         }
     }
@@ -144,6 +163,7 @@ final class BatchExchange {
         Batch batch = peer.unacknowledged.get((int) (index - peer.window.getAcknowledgedCount()));
         node.send(
                 peer.nodeId,
-                new ReplayBatch(runId, index, batch.round, batch.decisionSequence, batch.content, peer.takeAck()));
+                new ReplayBatch(
+                        peer.channelId, index, batch.round, batch.decisionSequence, batch.content, peer.takeAck()));
     }
 }

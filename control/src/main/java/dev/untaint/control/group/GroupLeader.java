@@ -7,6 +7,7 @@ import dev.untaint.control.lineage.LossGuard;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.lineage.StreamReceipt;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.model.topology.LayoutState;
 import dev.untaint.model.topology.ShardInfo;
@@ -176,7 +177,7 @@ final class GroupLeader {
                 term.tracerDrivers.forEach(driver -> driver.onEvaluated(shardId, response));
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
             case StreamMessage.RunMessage forRun -> {
-                TraceRun run = participant.findRun(forRun.runId());
+                TraceRun run = participant.findByFirstRunId(forRun.runId());
                 if (run != null) {
                     run.onShardMessage(shardId, forRun);
                 }
@@ -311,7 +312,7 @@ final class GroupLeader {
                 }
             }
             case ControlMessage.ExchangeMessage exchanged -> {
-                TraceRun run = participant.findRun(exchanged.runId());
+                TraceRun run = participant.findByChannel(NodeIds.getGroup(senderNodeId), exchanged.runId());
                 if (run != null) {
                     run.onExchangeMessage(NodeIds.getGroup(senderNodeId), exchanged);
                 }
@@ -384,13 +385,14 @@ final class GroupLeader {
                 decisiveState.add(List.of(run.id(), run.settledRound(), run.batchCounts()));
             }
             ControlMessage.EngineReport engine = run.engine();
-            if (engine != null && engine.idleRound() > 0) {
+            if (engine != null && (engine.idleRound() > 0 || engine.recovery() == RecoveryState.BLOCKED)) {
                 decisiveState.add(List.of(
                         run.id(),
                         engine.idleRound(),
                         engine.decisionSequence(),
                         Arrays.stream(engine.receivedCounts()).sum()));
             }
+            decisiveState.add(engine != null && engine.position() != null);
             decisiveState.add(run.refusal());
         }
         long intervalMillis = participant.getWorkShare().isIdle() ? REPORT_MILLIS : LOAD_REPORT_MILLIS;

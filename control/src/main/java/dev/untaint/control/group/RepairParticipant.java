@@ -88,8 +88,14 @@ final class RepairParticipant {
         return directive.workShare();
     }
 
-    @Nullable TraceRun findRun(Stamp runId) {
-        return runs.get(runId);
+    /** Returns the run for which the leader of {@code group} sends messages with {@code channelId}. */
+    @Nullable TraceRun findByChannel(int group, Stamp channelId) {
+        for (TraceRun run : runs.values()) {
+            if (run.hasChannel(group, channelId)) {
+                return run;
+            }
+        }
+        return null;
     }
 
     Collection<TraceRun> getRuns() {
@@ -103,9 +109,7 @@ final class RepairParticipant {
         }
         directive = next;
         List<Stamp> runIds = next.runs().stream().map(RunDirective::id).toList();
-        runs.values()
-                .removeIf(run -> !runIds.contains(run.getDirective().id())
-                        && (run instanceof ReplayRun || !next.tracedRepairIds().contains(run.getRepairId())));
+        runs.values().removeIf(run -> !run.tryFollow(next));
         runs.values().stream()
                 .filter(run -> !runIds.contains(run.getDirective().id()))
                 .forEach(TraceRun::awaitNextRun);
@@ -152,11 +156,11 @@ final class RepairParticipant {
         // A containment traces whatever history is left, and then keeps it from expiring.
         long coveredFromMillis = setup.scope() != null ? 0 : expiry.getCoveredFromMillis(setup.retainedFromMillis());
         return setup.engine() != null
-                ? new ReplayRun(term, runDirective, setup, coveredFromMillis, sessions)
+                ? new ReplayRun(term, directive, runDirective, setup, coveredFromMillis, sessions)
                 : new TracerRun(term, runDirective, setup, coveredFromMillis, layoutSequence);
     }
 
-    private @Nullable TraceRun findByFirstRunId(Stamp firstRunId) {
+    @Nullable TraceRun findByFirstRunId(Stamp firstRunId) {
         for (TraceRun run : runs.values()) {
             if (run.getFirstRunId().equals(firstRunId)) {
                 return run;

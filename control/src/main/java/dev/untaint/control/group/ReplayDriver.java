@@ -1,6 +1,7 @@
 package dev.untaint.control.group;
 
 import dev.untaint.analysis.replay.job.EncodedRevision;
+import dev.untaint.analysis.replay.job.EngineView;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.analysis.replay.job.PeerBatch;
 import dev.untaint.analysis.replay.job.ReplayInput;
@@ -10,9 +11,12 @@ import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.WorkShare;
 import dev.untaint.model.replay.PassDecision;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.environment.ReconcileLoop;
+import dev.untaint.protocol.message.ControlMessage.Engine;
+import dev.untaint.protocol.message.ControlMessage.EngineSet;
 import dev.untaint.protocol.message.ControlMessage.RunSetup;
 import dev.untaint.protocol.message.ControlMessage.ThrottleWindow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -27,8 +31,8 @@ import java.util.function.IntPredicate;
  */
 final class ReplayDriver implements TracingDriver {
     /** What the engine works on. {@code round} is 0, and {@code endOffset} negative, before the first round. */
-    record Window(long round, long endOffset, long cutTimestamp, PassDecision decision) {
-        static final Window NONE = new Window(0, -1, 0, PassDecision.NONE);
+    record Window(long round, long endOffset, long cutTimestamp, PassDecision decision, EngineSet engines) {
+        static final Window NONE = new Window(0, -1, 0, PassDecision.NONE, new EngineSet(List.of(), false));
     }
 
     final BatchExchange exchange;
@@ -44,6 +48,7 @@ final class ReplayDriver implements TracingDriver {
     private final ReplayIntervals intervals = new ReplayIntervals();
     private final Consumer<MemberBatch> onMemberChange;
     private final List<Integer> shardIds;
+    private final boolean isRecoverable;
 
     private final LongArrayList markedIds = new LongArrayList();
     private ReplayOutput output = ReplayOutput.NONE;
@@ -59,16 +64,23 @@ final class ReplayDriver implements TracingDriver {
     private boolean hasNewChildren;
     private boolean released;
 
-    ReplayDriver(GroupTerm term, Stamp runId, RunSetup setup, TraceJob job, Consumer<MemberBatch> onMemberChange) {
+    ReplayDriver(
+            GroupTerm term,
+            Stamp runId,
+            EngineSet engines,
+            RunSetup setup,
+            TraceJob job,
+            Consumer<MemberBatch> onMemberChange) {
         this.term = term;
         workName = TracingDriver.formatWorkName(setup);
         this.onMemberChange = onMemberChange;
         memory = term.node.tracerBudget().createReservation();
         term.tracerDrivers.add(this);
         worker = new ReplayWorker(term, runId, setup, job, memory);
-        exchange = new BatchExchange(term.node, runId, setup.leaders());
+        exchange = new BatchExchange(term.node, engines.members());
+        isRecoverable = setup.isRecoverable();
         revisions = new RevisionSender(term, runId);
-        feeds = new RevisionFeeds(term, setup.epoch(), runId, revisions::getDurableChunkCount);
+        feeds = new RevisionFeeds(term, setup.epoch(), _ -> runId, revisions::getDurableChunkCount);
         pacer = new CallPacer(term, this::requestStep);
         executors = new ExecutorClient(term, runId);
         GroupLayout layout = term.state.getLayout();
@@ -136,6 +148,14 @@ final class ReplayDriver implements TracingDriver {
         return output;
     }
 
+    boolean hasOutput() {
+        return callCount > 0;
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
     Window getWindow() {
         return window;
     }
@@ -200,6 +220,10 @@ final class ReplayDriver implements TracingDriver {
     }
 
     private void runStep() {
+        if (!running && window.round > 0) {
+            // The output of a running call is for the engines that it knows.
+            exchange.setEngines(window.engines.members());
+        }
         exchange.sendMessages();
         revisions.sendChunks();
         executors.sendMessages(lastShare);
@@ -270,7 +294,14 @@ final class ReplayDriver implements TracingDriver {
                 List.copyOf(markedIds),
                 batches,
                 results,
-                shardIds.stream().filter(isReady::test).toList());
+                shardIds.stream().filter(isReady::test).toList(),
+                isRecoverable
+                        ? new EngineView(
+                                started.engines.members().stream()
+                                        .map(Engine::id)
+                                        .toList(),
+                                started.engines.releasesMessages())
+                        : EngineView.UNCHANGING);
 
         markedIds.clear();
         running = true;
@@ -296,7 +327,7 @@ final class ReplayDriver implements TracingDriver {
         hasNewChildren |= output.revisions().stream().anyMatch(EncodedRevision::hasNewChild);
         output.tasks().forEach(executors::addTask);
         output.memberChanges().forEach(onMemberChange);
-        if (output.idle()) {
+        if (output.idle() || output.recovery() == RecoveryState.BLOCKED) {
             term.loop.requestRun();
         } else {
             requestStep();

@@ -3,14 +3,18 @@ package dev.untaint.control.group;
 import dev.untaint.analysis.history.StreamState;
 import dev.untaint.analysis.replay.job.ReplayOutput;
 import dev.untaint.analysis.trace.closure.TraceOutput;
+import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.model.repair.EngineRun;
 import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.replay.PassDecision;
+import dev.untaint.model.replay.RecoveryState;
+import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.BatchCount;
+import dev.untaint.protocol.message.ControlMessage.GroupDirective;
 import dev.untaint.protocol.message.ControlMessage.RunDirective;
 import dev.untaint.protocol.message.ControlMessage.RunPhase;
 import dev.untaint.protocol.message.ControlMessage.RunSetup;
@@ -18,11 +22,14 @@ import dev.untaint.protocol.message.StreamMessage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link TraceRun} that the replay engine computes. Its results can shrink, so no later run continues it.
+ * A {@link TraceRun} that the replay engine computes. Its results can shrink, so no later run continues it. A
+ * recoverable run outlasts the coordinator and the other groups' engines instead.
  *
  * <p>A round starts when every shard has made the round's cut, or reached the fence. The coordinator decides its passes
  * whenever all engines are idle. It is settled once the engine's revisions are durable too. A draining round only lets
@@ -35,21 +42,36 @@ final class ReplayRun extends TraceRun {
     private final Collection<ShardSession> shards;
     private final List<MemberBatch> members = new ArrayList<>();
     private @Nullable Closure completeClosure;
+
+    /** The last one that has listed this run. */
+    private GroupDirective lastDirective;
+
+    /** That of the group's newest directive. */
+    private long coordinatorTerm;
+
     private long roundOwnerDigest;
     private long loggedCallCount;
     private long loggedCallMillis;
 
     ReplayRun(
             GroupTerm term,
+            GroupDirective groupDirective,
             RunDirective directive,
             RunSetup setup,
             long coveredFromMillis,
             Collection<ShardSession> shards) {
-        super(term, directive, setup);
+        super(term, directive, setup, getEngineId(term, directive));
+        lastDirective = groupDirective;
+        coordinatorTerm = groupDirective.stamp().term();
         this.shards = shards;
         engineSetup = Objects.requireNonNull(setup.engine());
         driver = new ReplayDriver(
-                term, directive.id(), setup, createJob(term.state.getClosures(), coveredFromMillis), batch -> {
+                term,
+                getFirstRunId(),
+                getEngineDirective().engines(),
+                setup,
+                createJob(term.state.getClosures(), coveredFromMillis),
+                batch -> {
                     addMemberChange(batch);
                     batch.applyTo(members);
                 });
@@ -60,6 +82,37 @@ final class ReplayRun extends TraceRun {
         if (targetEpoch != 0 && term.state.findCommitted(targetEpoch) == null) {
             driver.refuse("repair " + targetRepairId + " is past retention");
         }
+    }
+
+    private static Stamp getEngineId(GroupTerm term, RunDirective directive) {
+        return Objects.requireNonNull(directive.engine())
+                .engines()
+                .members()
+                .get(term.node.getGroup())
+                .id();
+    }
+
+    @Override
+    boolean tryFollow(GroupDirective next) {
+        coordinatorTerm = next.stamp().term();
+        RunDirective own = next.findRun(getDirective().id());
+        if (own != null) {
+            lastDirective = next;
+            return getEngineId(term, own).equals(getFirstRunId());
+        }
+        return setup.isRecoverable()
+                && awaitsCoordinator()
+                && next.tracedRepairIds().contains(getRepairId())
+                && next.layout().sequence() == lastDirective.layout().sequence();
+    }
+
+    private boolean awaitsCoordinator() {
+        return coordinatorTerm > lastDirective.stamp().term();
+    }
+
+    @Override
+    boolean hasChannel(int group, Stamp id) {
+        return driver.exchange.hasChannel(group, id);
     }
 
     @Override
@@ -214,13 +267,21 @@ final class ReplayRun extends TraceRun {
         if (!isRoundStarted() && tryStartRound(sessions)) {
             roundOwnerDigest = digestOwners();
             driver.setWindow(new ReplayDriver.Window(
-                    getDirective().round(), term.state.getHistory().getEndOffset(), cutTimestamp, decision));
+                    getDirective().round(),
+                    term.state.getHistory().getEndOffset(),
+                    cutTimestamp,
+                    decision,
+                    getEngineDirective().engines()));
         } else {
             // A fenced round raises the cut to the cutover's timestamp, which all shards must observe before the
             // commit.
             boolean takesCut = isRoundStarted() && sessions.stream().allMatch(session -> session.hasCut(cutTimestamp));
             driver.setWindow(new ReplayDriver.Window(
-                    window.round(), window.endOffset(), takesCut ? cutTimestamp : window.cutTimestamp(), decision));
+                    window.round(),
+                    window.endOffset(),
+                    takesCut ? cutTimestamp : window.cutTimestamp(),
+                    decision,
+                    getEngineDirective().engines()));
         }
         driver.throttles.setWindow(getEngineDirective().throttleWindow(), term.node.getMonotonicMillis());
         saveMemberChanges(memberChanges.size());
@@ -246,13 +307,28 @@ final class ReplayRun extends TraceRun {
                 .orElse(0);
         return super.createClosure(batches)
                 .withEngineRun(new EngineRun(
-                        getFirstRunId(),
+                        getDirective().id(),
                         engineSetup.kind(),
                         targetRepairId,
                         idLimitMillis,
                         revisionEndOffset,
                         driver.hasNewChildren(),
-                        engineSetup.lostEpochs()));
+                        engineSetup.lostEpochs(),
+                        listSuccessors()));
+    }
+
+    private List<EngineRun.Successor> listSuccessors() {
+        List<ControlMessage.Engine> engines = getEngineDirective().engines().members();
+        Map<Stamp, List<Integer>> shardIdsByEngine = new TreeMap<>();
+        for (ShardInfo shard : term.state.getLayout().getTopology().getShards()) {
+            shardIdsByEngine
+                    .computeIfAbsent(engines.get(shard.group()).id(), _ -> new ArrayList<>())
+                    .add(shard.id());
+        }
+        shardIdsByEngine.remove(getDirective().id());
+        return shardIdsByEngine.entrySet().stream()
+                .map(entry -> new EngineRun.Successor(entry.getKey(), entry.getValue()))
+                .toList();
     }
 
     @Override
@@ -267,7 +343,23 @@ final class ReplayRun extends TraceRun {
                 roundOwnerDigest != digestOwners(),
                 driver.executors.listCodeStops(),
                 driver.getOutput().progress(),
-                getThrottling());
+                getThrottling(),
+                getFirstRunId(),
+                getRecoveryState(),
+                awaitsCoordinator() ? createPosition() : null);
+    }
+
+    /** A successor is recovering from its start, although only the first output of its engine says so. */
+    private RecoveryState getRecoveryState() {
+        RecoveryState state = driver.getOutput().recovery();
+        boolean isStarting =
+                !driver.hasOutput() && !getFirstRunId().equals(getDirective().id());
+        return isStarting || (state == RecoveryState.BLOCKED && driver.isRunning()) ? RecoveryState.COMPUTING : state;
+    }
+
+    private ControlMessage.RunPosition createPosition() {
+        return new ControlMessage.RunPosition(
+                coordinatorTerm, setup.computeDigest(), getDirective().round(), isStaging(), getEngineDirective());
     }
 
     private ControlMessage.Throttling getThrottling() {

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -22,7 +23,7 @@ final class RevisionFeeds implements RunDriver {
 
     private final GroupTerm term;
     private final int epoch;
-    private final Stamp runId;
+    private final IntFunction<Stamp> runIds;
     private final IntToLongFunction durableChunkCounts;
 
     /** By shard: the last task. Its feed has all of {@code chunkCount} chunks of revisions, if its cursor has ended. */
@@ -33,11 +34,14 @@ final class RevisionFeeds implements RunDriver {
     private long callCount;
     private boolean running;
 
-    /** {@code durableChunkCounts} returns, for a shard id, a number that grows when revisions become durable. */
-    RevisionFeeds(GroupTerm term, int epoch, Stamp runId, IntToLongFunction durableChunkCounts) {
+    /**
+     * @param runIds returns, for a shard id, the run id of its revisions
+     * @param durableChunkCounts returns, for a shard id, a number that grows when revisions become durable
+     */
+    RevisionFeeds(GroupTerm term, int epoch, IntFunction<Stamp> runIds, IntToLongFunction durableChunkCounts) {
         this.term = term;
         this.epoch = epoch;
-        this.runId = runId;
+        this.runIds = runIds;
         this.durableChunkCounts = durableChunkCounts;
     }
 
@@ -46,7 +50,7 @@ final class RevisionFeeds implements RunDriver {
         EngineRun run = closure.engineRun();
         return run == null || !run.hasRevisions()
                 ? TracerDriver.createFrozen(term, closure.withoutRestored())
-                : new RevisionFeeds(term, closure.epoch(), run.id(), _ -> 0);
+                : new RevisionFeeds(term, closure.epoch(), run::getRevisionRunId, _ -> 0);
     }
 
     @Override
@@ -102,7 +106,10 @@ final class RevisionFeeds implements RunDriver {
     private RevisionCursor createCursor(int shardId) {
         PreparedRepair committed = term.state.findCommitted(epoch);
         return new RevisionCursor(
-                term.state.getLayout().getTopology(), runId, shardId, committed == null ? null : committed.closure());
+                term.state.getLayout().getTopology(),
+                runIds.apply(shardId),
+                shardId,
+                committed == null ? null : committed.closure());
     }
 
     private void runTasks(List<Task> tasks) {

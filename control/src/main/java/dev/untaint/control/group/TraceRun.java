@@ -16,6 +16,7 @@ import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.repair.WorkShare;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.BatchCount;
+import dev.untaint.protocol.message.ControlMessage.GroupDirective;
 import dev.untaint.protocol.message.ControlMessage.RunDirective;
 import dev.untaint.protocol.message.ControlMessage.RunPhase;
 import dev.untaint.protocol.message.ControlMessage.RunSetup;
@@ -61,11 +62,11 @@ abstract class TraceRun {
     private int savedBatchCount;
     private int savesInFlight;
 
-    TraceRun(GroupTerm term, RunDirective directive, RunSetup setup) {
+    TraceRun(GroupTerm term, RunDirective directive, RunSetup setup, Stamp firstRunId) {
         this.term = term;
         this.setup = setup;
         this.directive = directive;
-        firstRunId = directive.id();
+        this.firstRunId = firstRunId;
     }
 
     abstract RunDriver getDriver();
@@ -92,6 +93,12 @@ abstract class TraceRun {
     /** Returns whether the computation has nothing left to do in the started round. */
     abstract boolean isSettled();
 
+    /** Returns whether the leader of {@code group} sends its messages for this run with {@code id}. */
+    abstract boolean hasChannel(int group, Stamp id);
+
+    /** Returns false if the run ends with {@code next}. Otherwise it takes its own part of that afterwards. */
+    abstract boolean tryFollow(GroupDirective next);
+
     abstract void onExchangeMessage(int group, ControlMessage.ExchangeMessage message);
 
     /** Starts the current round if it can, and sends and saves what the computation has found. */
@@ -114,7 +121,7 @@ abstract class TraceRun {
         return directive;
     }
 
-    /** Identifies the saved members and the feeds, also in later runs. */
+    /** Identifies the saved members and the feeds, also in later runs. For a replay, it is the id of the engine. */
     Stamp getFirstRunId() {
         return firstRunId;
     }

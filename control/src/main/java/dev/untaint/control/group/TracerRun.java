@@ -3,6 +3,7 @@ package dev.untaint.control.group;
 import dev.untaint.analysis.trace.closure.TraceOutput;
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.selector.Selector;
@@ -41,7 +42,7 @@ final class TracerRun extends TraceRun {
     private boolean flushTimerPending;
 
     TracerRun(GroupTerm term, RunDirective directive, RunSetup setup, long coveredFromMillis, long layoutSequence) {
-        super(term, directive, setup);
+        super(term, directive, setup, directive.id());
         this.layoutSequence = layoutSequence;
         exchange = new MemberExchange(
                 term.node, directive.id(), batch -> getDriver().addMembers(batch));
@@ -137,6 +138,17 @@ final class TracerRun extends TraceRun {
     @Override
     boolean isSettled() {
         return driver.isIdle() && isFlushed();
+    }
+
+    @Override
+    boolean hasChannel(int group, Stamp id) {
+        return id.equals(getDirective().id());
+    }
+
+    @Override
+    boolean tryFollow(ControlMessage.GroupDirective next) {
+        return next.findRun(getDirective().id()) != null
+                || next.tracedRepairIds().contains(getRepairId());
     }
 
     @Override

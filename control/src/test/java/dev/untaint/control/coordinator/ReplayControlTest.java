@@ -7,6 +7,7 @@ import dev.untaint.model.id.Stamp;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.PassState;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.RunReport;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class ReplayControlTest {
     private static final long NOW_MILLIS = Ids.START_MILLIS + 10_000;
+
+    private static final ControlMessage.EngineSet NO_ENGINES = new ControlMessage.EngineSet(List.of(), false);
 
     private final ReplayControl control = new ReplayControl(0, NOW_MILLIS);
 
@@ -76,7 +79,8 @@ class ReplayControlTest {
         List<RunReport> reports = List.of(createReport(1, new long[1], new long[1], PassState.NO_STOPS));
 
         assertThat(control.tryMoveCutToCutover(NOW_MILLIS + 200, reports, 1)).isTrue();
-        assertThat(control.createDirective(0).cutTimestamp()).isGreaterThan(Timestamps.createFirst(NOW_MILLIS + 200));
+        assertThat(control.createDirective(NO_ENGINES, 0).cutTimestamp())
+                .isGreaterThan(Timestamps.createFirst(NOW_MILLIS + 200));
         assertThat(control.isQuiescent(reports, 1)).isFalse();
         reports = List.of(createReport(1, new long[1], new long[1], PassState.NO_STOPS));
         assertThat(control.tryMoveCutToCutover(NOW_MILLIS + 300, reports, 1)).isFalse();
@@ -98,14 +102,17 @@ class ReplayControlTest {
                 new ControlMessage.EngineReport(
                         idleRound,
                         0,
-                        control.createDirective(0).cutTimestamp(),
+                        control.createDirective(NO_ENGINES, 0).cutTimestamp(),
                         sentCounts,
                         receivedCounts,
                         pass,
                         false,
                         List.of(),
                         null,
-                        ControlMessage.Throttling.NONE),
+                        ControlMessage.Throttling.NONE,
+                        Stamp.ZERO,
+                        RecoveryState.NONE,
+                        null),
                 false);
     }
 }

@@ -42,18 +42,6 @@ public record EngineRun(
         this(id, kind, targetRepairId, idLimitMillis, revisionEndOffset, hasNewChildren, List.of(), List.of());
     }
 
-    /** Creates a run in which no engine has failed. */
-    public EngineRun(
-            Stamp id,
-            RepairKind kind,
-            long targetRepairId,
-            long idLimitMillis,
-            long revisionEndOffset,
-            boolean hasNewChildren,
-            List<Integer> recomputedEpochs) {
-        this(id, kind, targetRepairId, idLimitMillis, revisionEndOffset, hasNewChildren, recomputedEpochs, List.of());
-    }
-
     /** Returns the value for a group that has lost a part of its history, so that the run's revisions do not fit it. */
     public EngineRun withoutRevisions() {
         return new EngineRun(Stamp.ZERO, kind, targetRepairId, idLimitMillis, revisionEndOffset, false);

@@ -1,8 +1,10 @@
 package dev.untaint.protocol.message;
 
+import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.id.Stamp;
+import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.repair.Clearance;
 import dev.untaint.model.repair.CommandThrottle;
@@ -17,6 +19,7 @@ import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.repair.WorkShare;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.step.CodeStop;
 import dev.untaint.model.topology.LayoutState;
@@ -50,7 +53,12 @@ public sealed interface ControlMessage extends Message {
             LayoutState layout,
             PolicyDirective policy,
             WorkShare workShare)
-            implements ControlMessage {}
+            implements ControlMessage {
+
+        public @Nullable RunDirective findRun(Stamp id) {
+            return runs.stream().filter(run -> run.id().equals(id)).findFirst().orElse(null);
+        }
+    }
 
     /** {@code done} is false while the coordinator waits for the shards. */
     record Decision(int epoch, Stamp attempt, boolean done, boolean releasesHeld) {}
@@ -89,7 +97,8 @@ public sealed interface ControlMessage extends Message {
             long cutTimestamp,
             PassDecision decision,
             @Nullable ThrottleWindow throttleWindow,
-            long completeRound) {}
+            long completeRound,
+            EngineSet engines) {}
 
     /**
      * The period of the history from which each group derives its throttles. They expire unless another one follows.
@@ -106,8 +115,8 @@ public sealed interface ControlMessage extends Message {
     }
 
     /**
-     * A run belongs to one leader of each group, and ends when any of them changes. The next run of the
-     * repair continues with the tracers that are left.
+     * A run belongs to one leader of each group, and ends when any of them changes, unless it {@link #isRecoverable}.
+     * The next run of the repair continues with the tracers that are left.
      *
      * @param epoch the epoch that the repair will have
      * @param retainedFromMillis history from this time on does not expire during the repair
@@ -125,6 +134,25 @@ public sealed interface ControlMessage extends Message {
             List<Pin> pins,
             List<Cause.DeclaredType> declaredTypes,
             @Nullable EngineSetup engine) {
+        /** Returns whether a failed engine gets a successor. A removal could not withdraw a tentative taint. */
+        public boolean isRecoverable() {
+            return engine != null
+                    && scope == null
+                    && engine.kind().replays()
+                    && engine.lostEpochs().isEmpty();
+        }
+
+        /** Returns a hash of all components but the leaders. */
+        public long computeDigest() {
+            return ByteSlice.computeHash(
+                    leaders.size(), Codecs.get(RunSetup.class).encode(withLeaders(List.of())));
+        }
+
+        public RunSetup withLeaders(List<Leader> otherLeaders) {
+            return new RunSetup(
+                    repairId, epoch, selector, retainedFromMillis, otherLeaders, scope, pins, declaredTypes, engine);
+        }
+
         public RunSetup withEngine(EngineSetup otherEngine) {
             return new RunSetup(
                     repairId, epoch, selector, retainedFromMillis, leaders, scope, pins, declaredTypes, otherEngine);
@@ -148,6 +176,27 @@ public sealed interface ControlMessage extends Message {
         FENCE,
         PREPARE
     }
+
+    /**
+     * The engines of a run. The successors of failed engines share one new id, and recover from the older engines.
+     *
+     * @param members by group
+     * @param releasesMessages the recovering engines send the messages that they have withheld
+     */
+    record EngineSet(List<Engine> members, boolean releasesMessages) {}
+
+    /** {@code id} is the run id of its revisions and tasks. That of a group's first engine is the run's own. */
+    record Engine(Stamp id, Leader leader) {}
+
+    /**
+     * What a new coordinator needs to continue a run of the replay engine.
+     *
+     * @param coordinatorTerm that of the group's newest directive. The group follows no earlier coordinator.
+     * @param setupDigest see {@link RunSetup#computeDigest}
+     * @param directive the last that the group has got for the run
+     */
+    record RunPosition(
+            long coordinatorTerm, long setupDigest, long round, boolean staging, EngineDirective directive) {}
 
     /**
      * The state of a group, sent by its leader on each change and periodically.
@@ -202,6 +251,7 @@ public sealed interface ControlMessage extends Message {
      * @param receivedCounts the batches that it has taken, by sending group
      * @param hasShardFailed a shard has failed, or got another owner, during the round
      * @param codeStops the distinct ones of all tasks of the run
+     * @param position present while the newest directive is from a coordinator that has not continued the run
      */
     record EngineReport(
             long idleRound,
@@ -213,7 +263,10 @@ public sealed interface ControlMessage extends Message {
             boolean hasShardFailed,
             List<CodeStop> codeStops,
             @Nullable ReplayProgress progress,
-            Throttling throttling) {}
+            Throttling throttling,
+            Stamp engineId,
+            RecoveryState recovery,
+            @Nullable RunPosition position) {}
 
     /**
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.
@@ -269,7 +322,8 @@ public sealed interface ControlMessage extends Message {
 
     /**
      * Batch {@code index}, from 0, that the sender's replay engine has for the receiver's. A {@link MembersAck}
-     * acknowledges it, or the {@code receivedCount} of a batch in the other direction.
+     * acknowledges it, or the {@code receivedCount} of a batch in the other direction. In both, {@code runId} is the later
+     * of the two engines' ids.
      */
     @Tag(39)
     record ReplayBatch(Stamp runId, long index, long round, int decisionSequence, byte[] content, long receivedCount)

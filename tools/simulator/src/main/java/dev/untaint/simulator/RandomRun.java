@@ -6,6 +6,7 @@ import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.fault.FaultInjector;
+import dev.untaint.simulator.fault.LeaderChanges;
 import dev.untaint.simulator.fault.LogRollback;
 import dev.untaint.simulator.fault.MilestoneDetector;
 import dev.untaint.simulator.invariant.Violation;
@@ -21,7 +22,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -49,6 +52,7 @@ public final class RandomRun {
     private final Scale scale;
     private final boolean hasReplays;
     private final Simulation simulation;
+    private @Nullable LeaderChanges leaderChanges;
     private int burstCount;
     private boolean isHealed;
     private boolean isRepairedBeforeHealing;
@@ -100,6 +104,13 @@ public final class RandomRun {
         return this;
     }
 
+    /** Adds elections while replay engines work. It must precede {@link #run}. */
+    public RandomRun addLeaderChanges() {
+        leaderChanges = new LeaderChanges(simulation.getCluster(), seed);
+        simulation.getCluster().getNetwork().addFilter(leaderChanges);
+        return this;
+    }
+
     public RunResult run() {
         List<Violation> violations;
         try {
@@ -109,6 +120,10 @@ public final class RandomRun {
             StringWriter stackTrace = new StringWriter();
             error.printStackTrace(new PrintWriter(stackTrace));
             violations = List.of(new Violation(NO_EXCEPTION, stackTrace.toString()));
+        }
+        Map<String, Long> coverage = new TreeMap<>(simulation.getCoverage());
+        if (leaderChanges != null) {
+            coverage.putAll(leaderChanges.getCounts());
         }
         return new RunResult(
                 seed,
@@ -121,7 +136,7 @@ public final class RandomRun {
                         .count(),
                 simulation.getCluster().getDurableState().getTopology().getChanges(),
                 simulation.getCluster().getDurableState().getMoves(),
-                simulation.getCoverage());
+                coverage);
     }
 
     private ClusterOptions drawOptions() {
@@ -227,6 +242,9 @@ public final class RandomRun {
         isRepairedBeforeHealing = !simulation.hasUnfinishedRepair();
         growth.stop();
         faults.healAll();
+        if (leaderChanges != null) {
+            leaderChanges.stop();
+        }
         simulation.getHeapShortage().stop();
         isHealed = true;
         if (rollback != null) {

@@ -32,6 +32,9 @@ public final class SimulatorMain implements Callable<Integer> {
     @CommandLine.Option(names = "--causes", description = "Answers effects with commands that name their cause.")
     private boolean hasCauses;
 
+    @CommandLine.Option(names = "--leader-changes", description = "Adds elections while replay engines work.")
+    private boolean hasLeaderChanges;
+
     @CommandLine.Option(names = "--replay", paramLabel = "SEED", description = "Prints the transcript of one seed.")
     private @Nullable Long replayedSeed;
 
@@ -58,7 +61,8 @@ public final class SimulatorMain implements Callable<Integer> {
 
     private RandomRun createRun(long seed, @Nullable Consumer<String> transcript) {
         var run = new RandomRun(seed, scale, hasReplays, transcript);
-        return hasCauses ? run.addConsequences() : run;
+        run = hasCauses ? run.addConsequences() : run;
+        return hasLeaderChanges ? run.addLeaderChanges() : run;
     }
 
     @Override

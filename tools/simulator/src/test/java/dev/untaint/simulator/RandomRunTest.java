@@ -14,6 +14,7 @@ class RandomRunTest {
     private static final int MIXED_SEED_COUNT = 200;
     private static final int MEMBERSHIP_MIXED_SEED_COUNT = 50;
     private static final int CAUSE_SEED_COUNT = 30;
+    private static final int LEADER_CHANGE_SEED_COUNT = 40;
 
     @Test
     void ownerThatWasPausedPastItsLeaseExecutesNoEffect() {
@@ -56,6 +57,25 @@ class RandomRunTest {
         assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
         assertThat(RunResult.sumCoverage(results))
                 .allSatisfy((rule, count) -> assertThat(count).as(rule).isPositive());
+    }
+
+    @Test
+    void everyPromiseHoldsIfLeadersChangeDuringReplays() {
+        List<RunResult> results = SimulatorMain.runSeeds(
+                        0,
+                        LEADER_CHANGE_SEED_COUNT,
+                        seed -> new RandomRun(
+                                        seed,
+                                        seed % 4 == 0 ? RandomRun.Scale.GROWING : RandomRun.Scale.SMALL,
+                                        true,
+                                        null)
+                                .addLeaderChanges())
+                .toList();
+
+        assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
+        assertThat(RunResult.sumCoverage(results))
+                .extractingByKeys("recovery", "recovery of several engines", "run of an earlier coordinator")
+                .allSatisfy(count -> assertThat(count).isPositive());
     }
 
     @Test

@@ -159,7 +159,7 @@ public final class Administrator {
     }
 
     /** Returns an apply with the confirmations that the repair has asked for so far. */
-    MetadataCommand.Apply createApply(long repairId, long maxTaintedRequests) {
+    public MetadataCommand.Apply createApply(long repairId, long maxTaintedRequests) {
         return new MetadataCommand.Apply(
                 repairId,
                 maxTaintedRequests,
