@@ -8,7 +8,6 @@ import dev.untaint.model.selector.Selector;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,22 +128,17 @@ class StopChainTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void chainWithinOneGroupNeedsFewCallsOfTheEngines(int groupCount) {
+    void chainWithinOneGroupNeedsFewDecisions(int groupCount) {
         Chain chain = new Chain(1, groupCount);
         chain.addLinks(500, 0, 0);
         TestRepair repair = chain.createReplay();
-        int[] callCount = {0};
-        repair.failures = () -> {
-            callCount[0]++;
-            return new BitSet();
-        };
 
         repair.commit();
 
         assertThat(chain.linkIds)
                 .extracting(id -> Objects.requireNonNull(repair.findRemoval(id)).pass())
                 .isEqualTo(IntStream.range(0, 500).boxed().toList());
-        assertThat(callCount[0]).isLessThan(150 * groupCount);
+        assertThat(repair.getDecisionCount()).isLessThan(20);
     }
 
     @ParameterizedTest
@@ -171,7 +165,7 @@ class StopChainTest {
             chain.addLinks(15, switchPercent, refillPercent);
             TestRepair repair = chain.createReplay();
             if (seed % 5 == 0) {
-                repair.failures = () -> BitSet.valueOf(new long[] {chain.random.nextInt(500) == 0 ? 1 : 0});
+                repair.faults = new EngineFaults(chain.random.split(), chain.cluster.histories.size());
             }
             for (int count = chain.random.nextInt(3); count > 0; count--) {
                 chain.cluster.nowMillis += 3_000;

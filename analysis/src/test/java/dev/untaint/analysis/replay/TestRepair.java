@@ -362,6 +362,10 @@ final class TestRepair {
         groups.forEach(group -> group.engine.close());
     }
 
+    int getDecisionCount() {
+        return decision.sequence();
+    }
+
     long getExecutionCount() {
         return groups.stream()
                 .mapToLong(group -> group.engine.getExecutionCount())
