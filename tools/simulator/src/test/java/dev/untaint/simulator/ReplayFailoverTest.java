@@ -10,12 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.task.TaskItem;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
@@ -85,6 +87,24 @@ class ReplayFailoverTest {
         prepare.discard();
 
         assertReplayRepeatsOnly(logs);
+    }
+
+    @Test
+    void runStartsAgainIfABindingStaysUnconfirmed() {
+        scenario.getCluster().getNetwork().addFilter(this::reportUnconfirmedBinding);
+        startReplay();
+
+        scenario.waitForDone();
+
+        assertThat(executionCounts).containsOnly(2 * EXECUTIONS_PER_GROUP);
+        scenario.assertPromisesHold();
+    }
+
+    /** Only the first run gets such reports. */
+    private Envelope reportUnconfirmedBinding(Envelope envelope) {
+        return IntStream.of(executionCounts).sum() > 3 * LINK_COUNT
+                ? envelope
+                : Tampering.setRecoveryState(envelope, RecoveryState.UNCONFIRMED);
     }
 
     private void startReplay() {

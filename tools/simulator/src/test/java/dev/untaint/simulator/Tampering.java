@@ -9,6 +9,7 @@ import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.StreamMessage;
@@ -188,11 +189,9 @@ final class Tampering {
             UnaryOperator<TraceCounts> rewriteCounts,
             LongUnaryOperator rewriteTimestamp,
             UnaryOperator<String> rewriteRefusal) {
-        if (!(envelope.message() instanceof ControlMessage.GroupReport report)) {
-            return envelope;
-        }
-        List<ControlMessage.RunReport> runs = report.runs().stream()
-                .map(run -> new ControlMessage.RunReport(
+        return mapRunReports(
+                envelope,
+                run -> new ControlMessage.RunReport(
                         run.id(),
                         run.repairId(),
                         run.settledRound(),
@@ -204,8 +203,49 @@ final class Tampering {
                         rewriteTimestamp.applyAsLong(run.maxTimestamp()),
                         run.activity(),
                         run.engine(),
-                        run.computing()))
-                .toList();
+                        run.computing()));
+    }
+
+    static Envelope setRecoveryState(Envelope envelope, RecoveryState state) {
+        return mapRunReports(envelope, run -> {
+            ControlMessage.EngineReport engine = run.engine();
+            return engine == null
+                    ? run
+                    : new ControlMessage.RunReport(
+                            run.id(),
+                            run.repairId(),
+                            run.settledRound(),
+                            run.batchCounts(),
+                            run.counts(),
+                            run.oldestMemberMillis(),
+                            run.refusal(),
+                            run.unresponsiveMillis(),
+                            run.maxTimestamp(),
+                            run.activity(),
+                            new ControlMessage.EngineReport(
+                                    engine.idleRound(),
+                                    engine.decisionSequence(),
+                                    engine.cutTimestamp(),
+                                    engine.sentCounts(),
+                                    engine.receivedCounts(),
+                                    engine.pass(),
+                                    engine.hasShardFailed(),
+                                    engine.codeStops(),
+                                    engine.progress(),
+                                    engine.throttling(),
+                                    engine.engineId(),
+                                    state,
+                                    engine.position()),
+                            run.computing());
+        });
+    }
+
+    private static Envelope mapRunReports(Envelope envelope, UnaryOperator<ControlMessage.RunReport> rewrite) {
+        if (!(envelope.message() instanceof ControlMessage.GroupReport report)) {
+            return envelope;
+        }
+        List<ControlMessage.RunReport> runs =
+                report.runs().stream().map(rewrite).toList();
         return envelope.withMessage(new ControlMessage.GroupReport(
                 report.stamp(),
                 runs,

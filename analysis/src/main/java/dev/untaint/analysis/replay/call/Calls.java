@@ -54,6 +54,7 @@ public final class Calls {
                 scope.store.loadCall(bind.to(), bind.origin().firstEpoch(), bind.origin());
             case EngineMessage.Load load -> scope.store.loadCall(load.to(), load.epoch(), null);
             case EngineMessage.Register register -> loadCaller(register.to());
+            case EngineMessage.Activate activation -> loadCaller(activation.to());
             case EngineMessage.RegisterChild register -> loadSender(register);
             case EngineMessage.Report _,
                     EngineMessage.ChildReport _,
@@ -136,6 +137,7 @@ public final class Calls {
             case EngineMessage.Unbind _ -> unconfirmed.unbindCallee(data);
             case EngineMessage.UnbindChild _ -> unconfirmed.unbindChild(data);
             case EngineMessage.RegisterChild registration -> unconfirmed.registerChild(data, registration);
+            case EngineMessage.Activate _ -> data.active = true;
             case EngineMessage.Load _ -> {}
         }
     }

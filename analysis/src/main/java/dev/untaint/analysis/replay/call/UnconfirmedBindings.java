@@ -49,13 +49,27 @@ final class UnconfirmedBindings {
         unreportedCalls.add(data.call);
         if (!data.original.exists && data.revision == null) {
             data.links.binding = binding.toRetraction();
-            return;
-        }
-        unconfirmedCallees.add(data.call);
-        // A call without a record needs its original's input, which the answer to a registration may lack.
-        if (!data.original.records.isEmpty() || !data.original.exists) {
+        } else if (!data.original.exists || !data.original.records.isEmpty()) {
+            unconfirmedCallees.add(data.call);
             scope.outbox.add(new EngineMessage.Register(binding.caller(), data.call.getAddress()));
+        } else if (!hasNoEffect(data, binding)) {
+            // An original without a record needs its input, which the answer to a registration may lack.
+            unconfirmedCallees.add(data.call);
+            scope.outbox.add(new EngineMessage.Activate(binding.caller()));
         }
+    }
+
+    /** Returns whether a call without a record, and so without ops, is as if it had never been bound. */
+    private static boolean hasNoEffect(CallData data, CallBinding binding) {
+        return binding.invoked()
+                && binding.input() == null
+                && data.settled
+                && !data.call.queued
+                && !data.stopped
+                && data.chosen == null
+                && data.revision == null
+                && data.links.obstacle == null
+                && data.links.callees.isEmpty();
     }
 
     void unbindChild(CallData root) {

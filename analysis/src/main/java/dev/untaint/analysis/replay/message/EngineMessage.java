@@ -58,6 +58,10 @@ public sealed interface EngineMessage {
     @Tag(41)
     record UnbindChild(CallAddress to) implements Addressed {}
 
+    /** The call must bind all callees of its original, which its handler finds. */
+    @Tag(44)
+    record Activate(CallAddress to) implements Addressed {}
+
     /** A child request, which its sender knows as {@code childId}, requests a {@link BindChild}. */
     @Tag(42)
     record RegisterChild(CallAddress to, CallAddress child, CallOrigin origin, long childId) implements Addressed {}

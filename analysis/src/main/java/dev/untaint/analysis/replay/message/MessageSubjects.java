@@ -45,6 +45,7 @@ public final class MessageSubjects {
                         obstacle.reason().ordinal());
             case EngineMessage.Register _,
                     EngineMessage.RegisterChild _,
+                    EngineMessage.Activate _,
                     EngineMessage.Load _,
                     EngineMessage.FindCaller _,
                     EngineMessage.HistoryExtended _,
