@@ -1,33 +1,11 @@
 package dev.untaint.model.codec;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 
 /** Encodes an {@link Evolvable} record as its length and a Protocol Buffers message. Schema version 3 is positional. */
 final class EvolvableCodec implements Codec<Object> {
     private static final int LAST_POSITIONAL_VERSION = 3;
-    private static final int BUFFER_BYTES = 256;
-
-    private static final class WriterStream extends OutputStream {
-        private final ByteWriter writer;
-
-        WriterStream(ByteWriter writer) {
-            this.writer = writer;
-        }
-
-        @Override
-        public void write(int value) {
-            writer.writeByte(value);
-        }
-
-        @Override
-        public void write(byte[] source, int offset, int length) {
-            writer.writeRaw(source, offset, length);
-        }
-    }
 
     private final Class<?> type;
 
@@ -43,13 +21,7 @@ final class EvolvableCodec implements Codec<Object> {
     @Override
     public void write(ByteWriter writer, Object record) {
         int start = writer.size();
-        CodedOutputStream output = CodedOutputStream.newInstance(new WriterStream(writer), BUFFER_BYTES);
-        try {
-            getSchema().writeFields(output, record);
-            output.flush();
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
+        getSchema().writeFields(writer, record);
         writer.insertLength(start);
     }
 

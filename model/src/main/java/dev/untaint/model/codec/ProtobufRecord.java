@@ -1,12 +1,12 @@
 package dev.untaint.model.codec;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,12 @@ final class ProtobufRecord implements ProtobufType.Group {
             int number,
             ProtobufType type,
             boolean nullable,
-            @Nullable Object defaultValue) {}
+            @Nullable Object defaultValue) {
+        boolean isDefault(Object value) {
+            return defaultValue != null
+                    && (type instanceof Group ? ((List<?>) value).isEmpty() : value.equals(defaultValue));
+        }
+    }
 
     private final Class<?> type;
     private final Field[] fields;
@@ -59,12 +64,12 @@ final class ProtobufRecord implements ProtobufType.Group {
     }
 
     @Override
-    public void writeFields(CodedOutputStream output, Object record) throws IOException {
+    public void writeFields(ByteWriter output, Object record) {
         @Nullable Object[] values = accessor.getComponents(record);
         for (int index = 0; index < fields.length; index++) {
             Field field = fields[index];
             Object value = field.nullable ? values[index] : Objects.requireNonNull(values[index], field.name);
-            if (value != null && (field.defaultValue == null || !value.equals(field.defaultValue))) {
+            if (value != null && !field.isDefault(value)) {
                 field.type.writeField(output, field.number, value);
             }
         }

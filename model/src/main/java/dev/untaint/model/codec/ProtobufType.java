@@ -1,7 +1,6 @@
 package dev.untaint.model.codec;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 interface ProtobufType {
     /** A nested message in the delimited encoding, which needs no length and therefore only one pass. */
     interface Group extends ProtobufType {
-        void writeFields(CodedOutputStream output, Object value) throws IOException;
+        void writeFields(ByteWriter output, Object value);
 
         /** Reads up to and including the tag for which {@link #isEnd} is true. */
         Object readFields(CodedInputStream input, ByteReader source) throws IOException;
@@ -25,10 +24,10 @@ interface ProtobufType {
         }
 
         @Override
-        default void writeField(CodedOutputStream output, int number, Object value) throws IOException {
-            output.writeTag(number, WireFormat.WIRETYPE_START_GROUP);
+        default void writeField(ByteWriter output, int number, Object value) {
+            writeTag(output, number, WireFormat.WIRETYPE_START_GROUP);
             writeFields(output, value);
-            output.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
+            writeTag(output, number, WireFormat.WIRETYPE_END_GROUP);
         }
 
         @Override
@@ -40,9 +39,13 @@ interface ProtobufType {
         }
     }
 
+    static void writeTag(ByteWriter output, int number, int wireType) {
+        output.writeUnsigned(number << 3 | wireType);
+    }
+
     int getWireType();
 
-    void writeField(CodedOutputStream output, int number, Object value) throws IOException;
+    void writeField(ByteWriter output, int number, Object value);
 
     /** {@code source} contains the message, and bounds the number of its list elements. */
     Object readValue(CodedInputStream input, ByteReader source) throws IOException;

@@ -1,7 +1,6 @@
 package dev.untaint.model.codec;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
@@ -9,11 +8,12 @@ import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +42,9 @@ final class ProtobufTypes {
         }
 
         @Override
-        public void writeField(CodedOutputStream output, int number, Object value) throws IOException {
-            output.writeSInt64(number, encoder.applyAsLong(value));
+        public void writeField(ByteWriter output, int number, Object value) {
+            ProtobufType.writeTag(output, number, WireFormat.WIRETYPE_VARINT);
+            output.writeSigned(encoder.applyAsLong(value));
         }
 
         @Override
@@ -58,7 +59,7 @@ final class ProtobufTypes {
     }
 
     private record Bytes(
-            Function<Object, byte[]> encoder,
+            BiConsumer<ByteWriter, Object> encoder,
             BiFunction<byte[], ByteReader, Object> decoder,
             @Nullable Object emptyValue)
             implements ProtobufType {
@@ -68,8 +69,9 @@ final class ProtobufTypes {
         }
 
         @Override
-        public void writeField(CodedOutputStream output, int number, Object value) throws IOException {
-            output.writeByteArray(number, encoder.apply(value));
+        public void writeField(ByteWriter output, int number, Object value) {
+            ProtobufType.writeTag(output, number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            encoder.accept(output, value);
         }
 
         @Override
@@ -85,7 +87,7 @@ final class ProtobufTypes {
 
     private record Repeated(ProtobufType element) implements ProtobufType.Group {
         @Override
-        public void writeFields(CodedOutputStream output, Object list) throws IOException {
+        public void writeFields(ByteWriter output, Object list) {
             for (Object value : (List<?>) list) {
                 element.writeField(output, 1, value);
             }
@@ -108,22 +110,24 @@ final class ProtobufTypes {
     }
 
     private static final class OneOf implements ProtobufType.Group {
+        private record Variant(int number, ProtobufType type) {}
+
         private final Class<?> type;
-        private final Map<Class<?>, Integer> tagsByClass = new HashMap<>();
+        private final IdentityHashMap<Class<?>, Variant> variantsByClass = new IdentityHashMap<>();
         private final Map<Integer, ProtobufType> variantsByTag = new HashMap<>();
 
         OneOf(Class<?> type) {
             this.type = type;
             SealedCodec.collectVariants(type).forEach((tag, variant) -> {
-                tagsByClass.put(variant, tag);
+                variantsByClass.put(variant, new Variant(tag + 1, get(variant)));
                 variantsByTag.put(tag, get(variant));
             });
         }
 
         @Override
-        public void writeFields(CodedOutputStream output, Object value) throws IOException {
-            get(value.getClass())
-                    .writeField(output, Objects.requireNonNull(tagsByClass.get(value.getClass())) + 1, value);
+        public void writeFields(ByteWriter output, Object value) {
+            Variant variant = Objects.requireNonNull(variantsByClass.get(value.getClass()));
+            variant.type.writeField(output, variant.number, value);
         }
 
         @Override
@@ -160,11 +164,11 @@ final class ProtobufTypes {
             return createEnumeration(List.of(type.getEnumConstants()));
         } else if (type == String.class) {
             return new Bytes(
-                    value -> ((String) value).getBytes(StandardCharsets.UTF_8),
+                    (output, value) -> output.writeString((String) value),
                     (bytes, _) -> new String(bytes, StandardCharsets.UTF_8),
                     "");
         } else if (type == byte[].class) {
-            return new Bytes(value -> (byte[]) value, (bytes, _) -> bytes, new byte[0]);
+            return new Bytes((output, value) -> output.writeBytes((byte[]) value), (bytes, _) -> bytes, new byte[0]);
         } else if (type.isRecord()) {
             return new ProtobufRecord(type);
         } else if (type.isSealed()) {
@@ -172,7 +176,11 @@ final class ProtobufTypes {
         }
         Codec<Object> codec = Codecs.getUntyped(type);
         return new Bytes(
-                codec::encode,
+                (output, value) -> {
+                    int start = output.size();
+                    codec.write(output, value);
+                    output.insertLength(start);
+                },
                 (bytes, source) -> source.decodeNested(codec, bytes),
                 type == long[].class ? new long[0] : null);
     }

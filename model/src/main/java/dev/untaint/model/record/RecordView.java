@@ -218,6 +218,10 @@ public final class RecordView {
         return principal;
     }
 
+    public ByteSlice getCallPath() {
+        return callPath;
+    }
+
     public ByteSlice getHandler() {
         return handler;
     }

@@ -81,6 +81,9 @@ public sealed interface StreamRecord {
 
         /** Returns the withheld emits that the ops lack, as up to schema version 11. */
         public List<StepDetails.PairedEmit> listOmittedEmits() {
+            if (details.pairedEmits().isEmpty()) {
+                return List.of();
+            }
             List<StepDetails.PairedEmit> withheld = details.pairedEmits().stream()
                     .filter(StepDetails.PairedEmit::withheld)
                     .toList();

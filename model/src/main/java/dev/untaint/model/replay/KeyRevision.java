@@ -26,6 +26,10 @@ public record KeyRevision(List<CallRevision> calls, List<FieldRevision> fields, 
 
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 2;
+
+    /** For the header and the lengths of the lists. */
+    private static final int SPARE_BYTES = 32;
+
     private static final int MIN_COMPRESSED_BYTES = 1 << 10;
     private static final int COMPRESSION_LEVEL = 1;
     private static final Codec<KeyRevision> CONTENT_CODEC = Codecs.get(KeyRevision.class);
@@ -73,7 +77,7 @@ public record KeyRevision(List<CallRevision> calls, List<FieldRevision> fields, 
     /** Like {@link #encode}, for calls and fields that their own codecs have encoded. */
     public static byte[] encodeParts(
             List<byte[]> encodedCalls, List<byte[]> encodedFields, List<FeedItem> withdrawals) {
-        ByteWriter writer = new ByteWriter();
+        ByteWriter writer = new ByteWriter(countBytes(encodedCalls) + countBytes(encodedFields) + SPARE_BYTES);
         for (List<byte[]> parts : List.of(encodedCalls, encodedFields)) {
             writer.writeUnsigned(parts.size());
             parts.forEach(part -> writer.writeRaw(part, 0, part.length));
@@ -86,5 +90,13 @@ public record KeyRevision(List<CallRevision> calls, List<FieldRevision> fields, 
         writer.writeBoolean(compressed);
         writer.writeRaw(content, 0, content.length);
         return writer.toByteArray();
+    }
+
+    private static int countBytes(List<byte[]> parts) {
+        int byteCount = 0;
+        for (byte[] part : parts) {
+            byteCount += part.length;
+        }
+        return byteCount;
     }
 }

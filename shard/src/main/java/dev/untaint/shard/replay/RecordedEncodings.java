@@ -7,6 +7,7 @@ import dev.untaint.model.record.Value;
 import dev.untaint.model.step.DefaultMembers;
 import dev.untaint.model.step.OpComparison;
 import dev.untaint.model.step.RecordedStep;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,14 +30,19 @@ final class RecordedEncodings {
 
     /** Returns whether the steps have the same writes, sends and emits. */
     boolean matchOps(List<Op> recordedOps, List<Op> actualOps) {
-        return OpComparison.matchAll(listOutputs(recordedOps), listOutputs(actualOps), this::matchOp);
+        return OpComparison.areSameActions(recordedOps, actualOps)
+                || OpComparison.matchAll(listOutputs(recordedOps), listOutputs(actualOps), this::matchOp);
     }
 
     private static List<Op> listOutputs(List<Op> ops) {
-        return ops.stream()
-                .filter(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit)
-                .sorted(BY_FIELD)
-                .toList();
+        List<Op> outputs = new ArrayList<>(ops.size());
+        for (Op op : ops) {
+            if (op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit) {
+                outputs.add(op);
+            }
+        }
+        outputs.sort(BY_FIELD);
+        return outputs;
     }
 
     private boolean matchOp(Op recorded, Op actual) {

@@ -4,6 +4,7 @@ import dev.untaint.analysis.replay.field.PlacedStep;
 import dev.untaint.analysis.replay.message.CallBinding;
 import dev.untaint.analysis.replay.message.ChildStatus;
 import dev.untaint.analysis.replay.message.EngineMessage;
+import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.ReplayRefusedException;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.model.record.Op;
@@ -65,7 +66,6 @@ final class CallRevisions {
             return null;
         }
         CallChanges.NewChild newChild = describeNewChild(data);
-        Map<String, Integer> keptWriteCounts = new LinkedHashMap<>();
         List<StepOrder> orders = new ArrayList<>(data.committedCount);
         data.placed.forEach(step ->
                 orders.add(step.getOps().isEmpty() ? StepOrder.MIN : step.site().order()));
@@ -75,7 +75,7 @@ final class CallRevisions {
                 ? originalOutputs
                 : listOutputs(data.getBaseSteps(), ExecutedStep::ops);
         boolean isRoot = data.call.path.isEmpty();
-        countKeptWrites(data, originalOutputs, outputs, keptWriteCounts);
+        Map<String, Integer> keptWriteCounts = countKeptWrites(data, originalOutputs, outputs);
         var changes = new CallChanges(
                 removal,
                 data.wasRemoved && !isRequestRemoved,
@@ -83,15 +83,16 @@ final class CallRevisions {
                 !OpComparison.areSameActions(baseOutputs, outputs),
                 isRoot ? findOutput(data, data.findBaseExecution()) : null,
                 isRoot && !isRemoved ? findOutput(data, data.chosen) : null,
-                hasEmit(outputs)
-                                || hasEmit(originalOutputs)
-                                || hasEmit(baseOutputs)
-                                || data.original.records.stream().anyMatch(CancelledEmits::mayHaveEmits)
+                hasEmit(outputs) || hasEmit(originalOutputs) || hasEmit(baseOutputs) || mayHaveCancelledEmits(data)
                         ? createEmits(data, originalOutputs, isRequestRemoved)
                         : null,
                 deliveries,
                 List.copyOf(keptWriteCounts.keySet()),
-                keptWriteCounts.values().stream().mapToInt(Integer::intValue).sum(),
+                keptWriteCounts.isEmpty()
+                        ? 0
+                        : keptWriteCounts.values().stream()
+                                .mapToInt(Integer::intValue)
+                                .sum(),
                 newChild,
                 isRoot && !isRemoved && data.active ? MovedRequests.findMove(data) : null,
                 isRoot ? scope.requests.findUnreproduced(id) : null,
@@ -288,12 +289,25 @@ final class CallRevisions {
         return bytes.array();
     }
 
-    /** Adds to {@code counts}, by pinned field, the original's writes that the call no longer makes. */
-    private void countKeptWrites(
-            CallData data, List<Op> originalOutputs, List<Op> outputs, Map<String, Integer> counts) {
+    private static boolean mayHaveCancelledEmits(CallData data) {
+        for (LoadedRecord record : data.original.records) {
+            if (CancelledEmits.mayHaveEmits(record)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Counts, by pinned field, the original's writes that the call no longer makes. */
+    private Map<String, Integer> countKeptWrites(CallData data, List<Op> originalOutputs, List<Op> outputs) {
+        if (scope.context.job.pins().isEmpty()) {
+            return Map.of();
+        }
+        Map<String, Integer> counts = new LinkedHashMap<>();
         countPinnedWrites(data, originalOutputs, 1, counts);
         countPinnedWrites(data, outputs, -1, counts);
         counts.values().removeIf(count -> count == 0);
+        return counts;
     }
 
     private void countPinnedWrites(CallData data, List<Op> ops, int sign, Map<String, Integer> counts) {

@@ -35,6 +35,7 @@ final class CancelledEmits {
     /** Returns false, without a read, unless the step of {@code record} has deferred an emit in that way. */
     static boolean mayHaveEmits(@Nullable LoadedRecord record) {
         return record != null
+                && !record.getStep().details().pairedEmits().isEmpty()
                 && record.getStep().listOmittedEmits().stream().anyMatch(StepDetails.PairedEmit::isListed);
     }
 

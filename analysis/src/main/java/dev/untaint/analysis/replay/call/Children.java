@@ -67,6 +67,9 @@ final class Children {
     /** Tells each child of a settled call about a change of its send. */
     void bindChildren(CallData data) {
         List<ExecutedStep> earlierSteps = data.wasRemoved ? data.original.steps : data.getBaseSteps();
+        if (data.links.children.isEmpty() && !data.isChildRoot() && !data.hasOp(earlierSteps, Op.Send.class)) {
+            return;
+        }
         Map<Long, PlacedSend> earlier =
                 listSends(earlierSteps.size(), index -> earlierSteps.get(index).ops(), data::getBaseOrder);
         Map<Long, PlacedSend> current = listPlacedSends(data);
@@ -249,6 +252,9 @@ final class Children {
 
     /** Returns the children of a settled call that this repair holds. */
     List<FeedItem.Delivery> listDeliveries(CallData data) {
+        if (data.links.children.isEmpty()) {
+            return List.of();
+        }
         List<CallLinks.Child> links = data.links.children.values().stream()
                 .filter(CallLinks.Child::held)
                 .toList();

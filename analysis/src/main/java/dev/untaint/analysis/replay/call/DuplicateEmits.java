@@ -30,18 +30,21 @@ final class DuplicateEmits {
 
     /** Returns whether another call of {@code requestId} has recorded an emit that equals one of {@code callPath}. */
     boolean hasDuplicate(long requestId, String callPath) {
-        loadRequest(requestId);
+        RequestIndex index = records.getIndex(requestId);
+        if (index.emitOffsets().size() < 2) {
+            return false;
+        }
+        loadRequest(index);
         return cachedPaths.contains(callPath);
     }
 
     /** Returns whether a record of {@code requestId} in this group has an emit with {@code emitId}. */
     boolean hasEmit(long requestId, long emitId) {
-        loadRequest(requestId);
+        loadRequest(records.getIndex(requestId));
         return cachedEmitIds.contains(emitId);
     }
 
-    private void loadRequest(long requestId) {
-        RequestIndex index = records.getIndex(requestId);
+    private void loadRequest(RequestIndex index) {
         if (!index.equals(cachedIndex)) {
             loadPaths(index);
             cachedIndex = index;
@@ -52,9 +55,7 @@ final class DuplicateEmits {
         cachedPaths.clear();
         cachedEmitIds.clear();
         Map<EmitKey, String> firstPaths = new HashMap<>();
-        index.offsetsByPath()
-                .values()
-                .forEach(offsets -> offsets.forEach((long offset) -> addEmits(records.getRecord(offset), firstPaths)));
+        index.emitOffsets().forEach((long offset) -> addEmits(records.getRecord(offset), firstPaths));
     }
 
     private void addEmits(LoadedRecord record, Map<EmitKey, String> firstPaths) {

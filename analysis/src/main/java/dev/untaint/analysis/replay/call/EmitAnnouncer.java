@@ -32,6 +32,11 @@ final class EmitAnnouncer {
     }
 
     void announceChanges(CallData data) {
+        if (data.revision == null
+                && data.links.emitChanges.isEmpty()
+                && !data.hasOp(data.original.steps, Op.Emit.class)) {
+            return;
+        }
         Map<Long, List<EmitOrders>> changes = new LinkedHashMap<>();
         data.links.emitChanges.forEach(earlier -> changes.put(earlier.emitId(), new ArrayList<>(1)));
         boolean isRemoved = scope.requests.isRemoved(data.call.requestId);

@@ -206,8 +206,9 @@ final class Executions {
     private TaskItem.RecordedCall describeOriginal(CallData data) {
         Original original = data.original;
         List<TaskItem.OriginalStep> steps = new ArrayList<>(original.steps.size());
-        Map<Integer, List<TaskItem.FurtherRead>> furtherReads =
-                data.furtherReads.stream().collect(Collectors.groupingBy(TaskItem.FurtherRead::stepIndex));
+        Map<Integer, List<TaskItem.FurtherRead>> furtherReads = data.furtherReads.isEmpty()
+                ? Map.of()
+                : data.furtherReads.stream().collect(Collectors.groupingBy(TaskItem.FurtherRead::stepIndex));
         StepOrder order = data.getStart();
         for (ExecutedStep step : original.steps) {
             int index = steps.size();

@@ -35,7 +35,7 @@ public final class KeyFields {
 
     public final KeyName name;
 
-    private final FieldScope scope;
+    public final FieldScope scope;
     private Map<String, FieldState> fields = Map.of();
     private Map<RevisedField, StepOrder> revisedOrders = Map.of();
     private @Nullable KeyScans scans;

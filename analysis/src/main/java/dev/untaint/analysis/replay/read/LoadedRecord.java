@@ -67,17 +67,24 @@ public final class LoadedRecord {
 
     /** Returns whether the shard itself made the step. Only such a step has a negative call path in a record. */
     public boolean lacksHandler() {
-        return getStep().callPath().startsWith("-");
+        return lacksHandler(getStep().callPath());
+    }
+
+    private static boolean lacksHandler(String recordedPath) {
+        return recordedPath.startsWith("-");
     }
 
     /** Returns the path of the step's call. A standalone step is a call of its own, with a name that no other has. */
     public String getCallPath() {
-        long timestamp = getStep().timestamp();
+        return getCallPath(getStep().callPath(), getStep().timestamp(), shardId, position);
+    }
+
+    static String getCallPath(String recordedPath, long timestamp, int shardId, long position) {
         if (timestamp == Timestamps.NONE) {
             return "@" + shardId + ":" + position;
         }
         // Unlike its position, a step keeps its timestamp when a split copies it.
-        return lacksHandler() ? "@" + timestamp : getStep().callPath();
+        return lacksHandler(recordedPath) ? "@" + timestamp : recordedPath;
     }
 
     /**

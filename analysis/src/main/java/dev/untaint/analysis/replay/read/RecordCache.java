@@ -14,6 +14,9 @@ final class RecordCache {
 
     private static final int MAX_SLOT_COUNT = 1 << 14;
 
+    /** A record is mostly needed again at once, or never. One that stays longer is only copied by the collector. */
+    private static final int MAX_RECORD_COUNT = 1 << 11;
+
     /** The usual size of a record, with its share of an index. */
     private static final int SLOT_BYTES = 2 << 10;
 
@@ -23,7 +26,7 @@ final class RecordCache {
 
     RecordCache(long capacityBytes) {
         int slotCount = Integer.highestOneBit(Math.clamp(capacityBytes / SLOT_BYTES, 4, MAX_SLOT_COUNT));
-        records = new AtomicReferenceArray<>(slotCount);
+        records = new AtomicReferenceArray<>(Math.min(slotCount, MAX_RECORD_COUNT));
         indexes = new AtomicReferenceArray<>(slotCount / 2);
     }
 

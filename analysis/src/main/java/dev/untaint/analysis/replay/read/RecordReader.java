@@ -2,6 +2,7 @@ package dev.untaint.analysis.replay.read;
 
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.Index;
+import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.replay.StepOrder;
@@ -124,6 +125,7 @@ public final class RecordReader {
         largeBytes = 0;
     }
 
+    /** Decodes no record, since a replay needs few of the calls of a request. */
     public RequestIndex getIndex(long requestId) {
         RequestIndex index = context.cache.findIndex(requestId, context.endOffset);
         if (index != null) {
@@ -133,25 +135,41 @@ public final class RecordReader {
         reader.findOffsets(
                 Index.REQUEST, Terms.ofRequest(requestId), false, 0, context.endOffset, Integer.MAX_VALUE, offsets);
         Map<String, LongArrayList> offsetsByPath = new LinkedHashMap<>();
+        LongArrayList emitOffsets = new LongArrayList(0);
         long senderOffset = HistoryReader.NONE;
         for (int element = 0; element < offsets.size(); element++) {
-            LoadedRecord record = findRecord(offsets.getLong(element));
-            if (record == null || record.step == null) {
+            long offset = offsets.getLong(element);
+            RecordView view = reader.read(offset);
+            if (view == null || !view.isStep() || context.topology.findShard(reader.getShardId()) == null) {
                 continue;
-            }
-            if (record.step.request().id() == requestId) {
-                offsetsByPath
-                        .computeIfAbsent(record.getCallPath(), _ -> new LongArrayList(1))
-                        .add(record.offset);
+            } else if (view.getRequestId() == requestId) {
+                String path = LoadedRecord.getCallPath(
+                        view.getCallPath().toString(), view.getTimestamp(), reader.getShardId(), reader.getPosition());
+                offsetsByPath.computeIfAbsent(path, _ -> new LongArrayList(1)).add(offset);
+                if (hasEmit(view)) {
+                    emitOffsets.add(offset);
+                }
             } else {
-                senderOffset = record.offset;
+                senderOffset = offset;
+            }
+            if (view.getLength() > RecordCache.MAX_RECORD_BYTES) {
+                reader.clearCache();
             }
         }
-        index = new RequestIndex(requestId, context.endOffset, offsetsByPath, senderOffset);
+        index = new RequestIndex(requestId, context.endOffset, offsetsByPath, emitOffsets, senderOffset);
         if (!offsets.isEmpty()) {
             context.cache.addIndex(index);
         }
         return index;
+    }
+
+    private static boolean hasEmit(RecordView step) {
+        for (OpCursor op = step.rewindOps(); op.next(); ) {
+            if (op.getKind() == OpCursor.Kind.EMIT) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** See {@link EngineMemory.Account#reserve}. */

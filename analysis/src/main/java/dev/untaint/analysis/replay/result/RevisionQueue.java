@@ -93,7 +93,7 @@ public final class RevisionQueue {
 
     /** Replaces the call's last revision, unless that is equal. */
     public void addCall(CallData data, CallRevision revision) {
-        byte[] encoded = CallRevision.CODEC.encode(revision);
+        byte[] encoded = data.fields.scope.encode(CallRevision.CODEC, revision);
         if (encoded.length > KeyRevision.MAX_BYTES - 2 * FULL_REVISION_BYTES) {
             throw new ReplayRefusedException("a call of request " + Ids.formatRequestId(data.call.requestId)
                     + " has a revision of " + (encoded.length >> 20) + " MiB, which no record can hold");

@@ -9,6 +9,7 @@ import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.replay.CallChanges;
 import dev.untaint.model.replay.CallExecution;
@@ -153,6 +154,8 @@ public final class CallData {
     public boolean revisionOutdated;
 
     long accountedBytes;
+    final CallList.Entry waitingEntry = new CallList.Entry(this);
+    final CallList.Entry unevaluatedEntry = new CallList.Entry(this);
 
     CallData(
             CallState call, CallOrigin origin, Original original, @Nullable CallRevision revision, boolean wasRemoved) {
@@ -315,6 +318,30 @@ public final class CallData {
         LoadedRecord record = original.findRecord(stepIndex);
         return new StepSite(
                 call, order, record != null && record.order.equals(order) ? record : original.findRecord(order));
+    }
+
+    /** Returns whether one of {@code steps} or of the placed steps has an op of {@code type}. */
+    public boolean hasOp(List<ExecutedStep> steps, Class<? extends Op> type) {
+        for (int index = 0; index < steps.size(); index++) {
+            if (containsOp(steps.get(index).ops(), type)) {
+                return true;
+            }
+        }
+        for (int index = 0; index < placed.size(); index++) {
+            if (containsOp(placed.get(index).getOps(), type)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean containsOp(List<Op> ops, Class<? extends Op> type) {
+        for (int index = 0; index < ops.size(); index++) {
+            if (ops.get(index).getClass() == type) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public @Nullable PlacedStep findPlaced(int stepIndex) {

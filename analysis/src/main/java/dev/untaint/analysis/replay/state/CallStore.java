@@ -33,7 +33,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,13 +65,13 @@ public final class CallStore {
     private final Long2ObjectOpenHashMap<CallState> callsByRequest = new Long2ObjectOpenHashMap<>();
 
     /** The calls that expect a message, the least recently evaluated first. */
-    private final LinkedHashSet<CallData> waiting = new LinkedHashSet<>();
+    private final CallList waiting = new CallList();
 
     /** The calls that have settled last. Some may have been evaluated again, or encoded. */
     private final ArrayDeque<CallData> settled = new ArrayDeque<>();
 
     /** The other calls that may be encoded: those that are loaded or changed, and not evaluated since. */
-    private final LinkedHashSet<CallData> unevaluated = new LinkedHashSet<>();
+    private final CallList unevaluated = new CallList();
 
     private final ByteArena arena;
     private long expandedBytes;
@@ -414,7 +413,7 @@ public final class CallStore {
     /** Must follow a result of an executor. */
     public void onChange(CallData data) {
         updateAccountedBytes(data);
-        unevaluated.addLast(data);
+        unevaluated.addLast(data.unevaluatedEntry);
     }
 
     /** Must follow a message. It takes constant time, since a call may get thousands between two evaluations. */
@@ -422,7 +421,7 @@ public final class CallStore {
         long byteCount = ContentSizes.countBytes(message);
         if (byteCount > 0) {
             setAccountedBytes(data, data.accountedBytes + byteCount);
-            unevaluated.addLast(data);
+            unevaluated.addLast(data.unevaluatedEntry);
         }
     }
 
@@ -444,14 +443,14 @@ public final class CallStore {
     /** Must follow each evaluation. */
     public void onUse(CallData data) {
         updateAccountedBytes(data);
-        unevaluated.remove(data);
+        unevaluated.remove(data.unevaluatedEntry);
 
         boolean waits = !data.settled || (data.active && data.hasCaller() && data.links.binding == null);
         if (waits) {
-            waiting.addLast(data);
+            waiting.addLast(data.waitingEntry);
         } else {
             settled.add(data);
-            waiting.remove(data);
+            waiting.remove(data.waitingEntry);
         }
     }
 
@@ -477,7 +476,7 @@ public final class CallStore {
                 || (expandedBytes > maxExpandedBytes && settled.size() + waiting.size() > 0)) {
             CallData data = settled.isEmpty() ? waiting.removeFirst() : settled.remove();
             if (data.call.data == data && (data.isUnsettled() || data.call == kept)) {
-                unevaluated.add(data);
+                unevaluated.add(data.unevaluatedEntry);
             } else if (data.call.data == data) {
                 beforePacking.accept(data);
                 pack(data);
@@ -490,7 +489,7 @@ public final class CallStore {
                 && (unevaluated.size() > 1 || unevaluated.getFirst().call != kept)) {
             CallData data = unevaluated.removeFirst();
             if (data.call == kept) {
-                unevaluated.addLast(data);
+                unevaluated.addLast(data.unevaluatedEntry);
             } else if (!data.executing) {
                 beforePacking.accept(data);
                 pack(data);
@@ -499,8 +498,8 @@ public final class CallStore {
     }
 
     private void pack(CallData data) {
-        waiting.remove(data);
-        unevaluated.remove(data);
+        waiting.remove(data.waitingEntry);
+        unevaluated.remove(data.unevaluatedEntry);
         ByteWriter encoded = scope.encodeTemporarily(CallData.Packed.CODEC, data.pack());
         if (encoded.size() > MAX_PACKED_BYTES) {
             return;
