@@ -34,6 +34,20 @@ final class AotTraining {
             {"ops": [{"op": "get", "field": "a"}, {"op": "sleep", "ms": 100}, {"op": "get", "field": "a"}]}
             """;
 
+    /** Its callee and its child read the field of {@link #FORGED_SCRIPT}, so a replay runs all three calls again. */
+    private static final String REPLAYED_SCRIPT = """
+            {"ops": [
+              {"op": "call", "service": "s1", "key": "rates", "ops": [{"op": "get", "field": "rate"}]},
+              {"op": "call", "service": "s1", "key": "unchanged", "ops": [{"op": "add", "field": "b", "delta": 1}]},
+              {"op": "get", "field": "a"}, {"op": "set", "field": "a", "value": "y"},
+              {"op": "send", "service": "s1", "key": "rates", "ops": [{"op": "get_all"}]},
+              {"op": "emit", "type": "email", "payload": 1}]}
+            """;
+
+    private static final String FORGED_SCRIPT = """
+            {"ops": [{"op": "set", "field": "rate", "value": 99}, {"op": "add", "field": "b", "delta": 1}]}
+            """;
+
     private AotTraining() {}
 
     /** Takes an empty directory for the cluster. */
@@ -60,6 +74,10 @@ final class AotTraining {
             Main.createCommandLine().execute("repair", "plan", directoryOption, "--principal=attacker");
             runUnderTraffic(client, () -> Main.createCommandLine().execute("repair", "apply", directoryOption, "1"));
             Main.createCommandLine().execute("repair", "report", directoryOption, "1");
+            client.callWithJson("forger", "s1", "rates", "command", FORGED_SCRIPT).requireSuccess();
+            client.callWithJson("user", "s0", "replayed", "command", REPLAYED_SCRIPT).requireSuccess();
+            Main.createCommandLine().execute("repair", "plan", directoryOption, "--principal=forger", "--replay");
+            runUnderTraffic(client, () -> Main.createCommandLine().execute("repair", "apply", directoryOption, "2"));
         }
         System.exit(0);
     }
