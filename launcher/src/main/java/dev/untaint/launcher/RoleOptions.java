@@ -14,7 +14,19 @@ public final class RoleOptions {
     private static final Pattern COLLECTOR_OPTION =
             Pattern.compile("-XX:[+-]Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC\\b");
 
-    private static final List<String> LOG_OPTIONS = List.of("-Xms64m", "-XX:MaxGCPauseMillis=20");
+    /**
+     * A replay's calls stay in progress for longer than the smallest young generation lasts, so the pause goal alone
+     * has all of them copied. With the default inlining, compiling the engine takes more CPU than running it. See
+     * journal/replay-cpu.md.
+     */
+    private static final List<String> LOG_OPTIONS = List.of(
+            "-Xms64m",
+            "-XX:MaxGCPauseMillis=20",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:G1NewSizePercent=25",
+            "-XX:FreqInlineSize=80",
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=6");
 
     /**
      * With the trap limits, the compiler keeps branches that were never taken. Otherwise the first repair makes every
