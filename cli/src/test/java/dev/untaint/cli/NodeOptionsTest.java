@@ -45,10 +45,10 @@ class NodeOptionsTest {
     @Test
     void eachNodeGetsTheOptionsOfItsRole() throws Exception {
         assertThat(runNode("s0-0", Map.of(), 0))
-                .contains("-XX:+UseSerialGC", "-XX:PerMethodTrapLimit=0")
+                .contains("-XX:+UseSerialGC", "-XX:PerMethodTrapLimit=0", "dev.untaint.shard.replay.*::*")
                 .doesNotContain("MaxGCPauseMillis");
         assertThat(runNode("log-0-0", Map.of(), 0))
-                .contains("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20")
+                .contains("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:G1NewSizePercent=25")
                 .doesNotContain("PerMethodTrapLimit");
     }
 

@@ -30,13 +30,17 @@ public final class RoleOptions {
 
     /**
      * With the trap limits, the compiler keeps branches that were never taken. Otherwise the first repair makes every
-     * shard compile its hot code again, at the same moment: see journal/hold.md.
+     * shard compile its hot code again, at the same moment: see journal/hold.md. The node limits leave a replay's
+     * executor to the first compiler, since optimizing it takes twice as long as it runs: see journal/replay-cpu.md.
      */
     private static final List<String> SERVICE_OPTIONS = List.of(
             "-Xms32m",
             "-Djdk.virtualThreadScheduler.parallelism=2",
             "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0");
+            "-XX:PerBytecodeTrapLimit=0",
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=MaxNodeLimit,dev.untaint.shard.replay.*::*,1000",
+            "-XX:CompileCommand=MaxNodeLimit,dev.untaint.runtime.handler.Replay*::*,1000");
 
     private RoleOptions() {}
 
