@@ -58,9 +58,13 @@ final class EngineState {
     private final ExecutorTasks tasks = new ExecutorTasks();
     private final ProgressTracker progress = new ProgressTracker();
     private final TimeWindow window;
+    private final RerunBacklog backlog;
 
     private long targetOffset = -1;
     private boolean mayRepeatBooking;
+
+    /** The evaluations before the last input. */
+    private long inputEvaluationCount;
 
     /** It rotates while the first partitions fill the output, so that none starves. */
     private int firstPartitionIndex;
@@ -79,6 +83,7 @@ final class EngineState {
         loader = new RequestLoader(context, requests, partitions, passes);
         peers = new PeerMessages(context, requests, partitions, (message, group) -> onBroadcast(group, message));
         window = new TimeWindow(context.job.group(), context.topology.getGroupCount(), limits.sliceWork());
+        backlog = new RerunBacklog(limits.maxOutstandingItems());
     }
 
     ReplayOutput advance(ReplayInput input) {
@@ -109,6 +114,7 @@ final class EngineState {
         input.markedIds().forEach(id -> broadcast(new EngineMessage.Join(id, Removal.MARKED)));
         input.results().forEach(result -> tasks.onResult(result, context.memory));
         context.memory.resetOutput();
+        inputEvaluationCount = getEvaluationCount();
         for (long work = 0; work < limits.roundWork() && !context.memory.isOutputFull() && isRunnable(); ) {
             work += runPhase() + partitions.all.size();
             checkLimits();
@@ -126,6 +132,7 @@ final class EngineState {
                         || loader.isSearchingMarked()
                         || context.endOffset < targetOffset
                         || hasRoundWork()
+                        || canReleaseReruns()
                         || canMoveWindow()
                         || peers.canStartRelease()
                         || (isQuiescent()
@@ -137,9 +144,18 @@ final class EngineState {
     /** Returns that of the oldest call that is sure to get a result or a message, or {@link Long#MAX_VALUE}. */
     private long findOldestCallTimestamp() {
         return Math.min(
-                tasks.findOldestTimestamp(),
-                partitions.findMin(partition ->
-                        Math.min(partition.scope.oldestItemTimestamp, partition.scope.store.getWaitingTimestamp())));
+                Math.min(findOldestItemTimestamp(), backlog.getOldestTimestamp()),
+                partitions.findMin(partition -> partition.scope.store.getWaitingTimestamp()));
+    }
+
+    /** Returns that of the oldest call that needs an executor or is at one, or {@link Long#MAX_VALUE}. */
+    private long findOldestItemTimestamp() {
+        return Math.min(
+                tasks.findOldestTimestamp(), partitions.findMin(partition -> partition.scope.oldestItemTimestamp));
+    }
+
+    private boolean canReleaseReruns() {
+        return !backlog.isEmpty() && !isBackedUp() && backlog.getOldestTimestamp() < findOldestItemTimestamp();
     }
 
     private long runPhase() {
@@ -155,6 +171,9 @@ final class EngineState {
             return work + runRound();
         } else if (hasRoundWork()) {
             return runRound();
+        } else if (canReleaseReruns()) {
+            backlog.releaseBatch(findOldestItemTimestamp());
+            return runRound();
         } else if (peers.canStartRelease()) {
             peers.startRelease();
             return 0;
@@ -164,6 +183,7 @@ final class EngineState {
         } else if (!orphansChecked) {
             orphansChecked = true;
             long work = partitions.sum(Partition::evaluateOrphans);
+            backlog.collectReruns(partitions);
             deliverMessages();
             return work;
         } else if (passes.mayEndLocalPass()) {
@@ -238,6 +258,7 @@ final class EngineState {
     /** Requires that no phase but the last has work. */
     private boolean isQuiescent() {
         return findFirstTimestamp() == Long.MAX_VALUE
+                && backlog.isEmpty()
                 && countOutstandingItems() == 0
                 && partitions.sum(partition -> partition.estimateWork(-1, true)) == 0;
     }
@@ -269,7 +290,9 @@ final class EngineState {
         }
         firstPartitionIndex = (firstPartitionIndex + (context.memory.isOutputFull() ? 1 : 0)) % partitions.all.size();
         window.addWork(work, partitions.sum(partition -> partition.calls.drainSuspectCount()), findFirstTimestamp());
-        window.adaptLead(getExecutionCount(), partitions.sum(partition -> partition.calls.getRepetitionCount()));
+        window.adaptLead(
+                getExecutionCount(), partitions.sum(partition -> partition.scope.repeatedReruns.repetitionCount));
+        backlog.collectReruns(partitions);
         return work;
     }
 
@@ -339,11 +362,16 @@ final class EngineState {
         return requests.getAllocatedBytes()
                 + context.getAllocatedBytes()
                 + peers.getAllocatedBytes()
+                + backlog.getAllocatedBytes()
                 + 2 * tasks.getByteCount();
     }
 
     long getExecutionCount() {
         return partitions.sum(partition -> partition.calls.getExecutionCount());
+    }
+
+    long getEvaluationCount() {
+        return partitions.sum(partition -> partition.calls.getEvaluationCount());
     }
 
     private void checkLimits() {
@@ -428,9 +456,14 @@ final class EngineState {
                 : RecoveryState.NONE;
     }
 
-    /** A chain must not be delayed. With many calls in progress, each output wakes most groups and shards. */
+    /**
+     * With many calls in progress, each output wakes most groups and shards. A chain must not be delayed, however many
+     * callers wait for its later links, so no more calls count than the engine has just worked on.
+     */
     private long computeLingerMillis() {
-        return Math.clamp((long) Math.sqrt((double) countWaitingCalls()) - 1, 0, MAX_LINGER_MILLIS);
+        long activeCount = countOutstandingItems() + (getEvaluationCount() - inputEvaluationCount) / 4;
+        return Math.clamp(
+                (long) Math.sqrt((double) Math.min(countWaitingCalls(), activeCount)) - 1, 0, MAX_LINGER_MILLIS);
     }
 
     private @Nullable List<FieldBase> listBases() {

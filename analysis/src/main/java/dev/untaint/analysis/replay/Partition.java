@@ -109,7 +109,7 @@ final class Partition {
     long run(long[] changedRequestIds, long maxTimestamp, TimeWindow window, long maxWork, long maxItems) {
         fields.maxFoldedTimestamp = window.getEnd();
         fields.maxSpeculatedTimestamp = window.getLeadEnd();
-        scope.generation = window.getGeneration();
+        scope.repeatedReruns.windowGeneration = window.getGeneration();
         fields.workCount = 1;
         startOutput();
         for (int index = 0; index < tailOffsets.size(); index++) {

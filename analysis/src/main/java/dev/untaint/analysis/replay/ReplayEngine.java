@@ -106,6 +106,12 @@ public final class ReplayEngine {
         return current == null ? 0 : current.getExecutionCount();
     }
 
+    /** Returns how often a call has been evaluated. Only between calls of {@link #advance}. */
+    long getEvaluationCount() {
+        EngineState current = state;
+        return current == null ? 0 : current.getEvaluationCount();
+    }
+
     /** Waits for a running call, and frees the memory. Any thread but the owner thread may call. */
     public synchronized void close() {
         EngineState current = state;

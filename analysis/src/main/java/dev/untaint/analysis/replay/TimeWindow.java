@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The window moves forward in <b>slices</b> of about equal work, and other engines may be a few slices ahead.
  * No slice starts while many calls wait for a message or an executor. While
- * many calls run more than once, this engine folds only up to the <b>lead</b> after the oldest unfinished work of all
+ * most executions are repetitions, which an executor's carried writes can multiply, this engine folds only up to the <b>lead</b> after the oldest unfinished work of all
  * engines. No limit precedes its engine's oldest work, so the engine that is furthest behind can always go on.
  */
 final class TimeWindow {
@@ -35,6 +35,8 @@ final class TimeWindow {
     /** The lead changes after this many executions. */
     private static final int SAMPLE_EXECUTIONS = 64;
 
+    private static final long MAX_CREDIT = 1 << 16;
+
     private final EngineMessage.WindowLimit[] peerLimits;
     private final long sliceWork;
     private long sliceEnd;
@@ -44,6 +46,10 @@ final class TimeWindow {
     private long oldestTimestamp = Long.MAX_VALUE;
     private long lead = MAX_SPAN;
     private int generation;
+
+    /** The executions less twice the repetitions, so that a burst of those amid other work leaves the lead alone. */
+    private long credit;
+
     private long sampledExecutions;
     private long sampledRepetitions;
     private EngineMessage.WindowLimit publishedLimit = INITIAL_LIMIT;
@@ -109,7 +115,7 @@ final class TimeWindow {
         }
     }
 
-    /** Takes the engine's totals: all executions, and those of calls that had run again in the same generation. */
+    /** Takes the engine's totals: all executions, and the repetitions of calls that had run again in the same generation. */
     void adaptLead(long executionCount, long repetitionCount) {
         long executions = executionCount - sampledExecutions;
         long repetitions = repetitionCount - sampledRepetitions;
@@ -118,7 +124,9 @@ final class TimeWindow {
         }
         sampledExecutions = executionCount;
         sampledRepetitions = repetitionCount;
-        if (2 * repetitions > executions) {
+        credit = Math.min(MAX_CREDIT, credit + executions - 2 * repetitions);
+        if (credit < 0) {
+            credit = 0;
             lead = Math.clamp(sliceEnd - findOldestOfAll(), 0, lead) / 4;
             generation++;
         } else if (4 * repetitions < executions) {

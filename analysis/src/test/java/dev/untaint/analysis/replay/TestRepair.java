@@ -372,6 +372,12 @@ final class TestRepair {
                 .sum();
     }
 
+    long getEvaluationCount() {
+        return groups.stream()
+                .mapToLong(group -> group.engine.getEvaluationCount())
+                .sum();
+    }
+
     boolean isMember(long requestId) {
         return listCauses(groups.getFirst().members).containsKey(requestId);
     }

@@ -125,5 +125,15 @@ public sealed interface TaskItem {
             @Nullable Value after) {}
 
     /** A callee's last reply. {@code output} is null if it is the original's. */
-    record PredictedReply(long calleeId, @Nullable RecordedOutput output, long endTimestamp, int callCount) {}
+    record PredictedReply(
+            long calleeId,
+            @Nullable RecordedOutput output,
+            long endTimestamp,
+            int callCount,
+            @Nullable ReplyShift shift) {
+        /** Returns what {@code lastReply}, which is {@link #output} or the original's, becomes for {@code input}. */
+        public RecordedOutput adjustReply(RecordedOutput lastReply, byte[] input) {
+            return shift == null ? lastReply : shift.predictReply(lastReply, input);
+        }
+    }
 }

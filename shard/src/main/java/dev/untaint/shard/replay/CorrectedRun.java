@@ -342,6 +342,7 @@ final class CorrectedRun extends HandlerRun {
             reply = rejection;
         } else if (predicted != null) {
             reply = predicted.output() == null ? reply : predicted.output();
+            reply = reply == null ? null : predicted.adjustReply(reply, target.input());
             timestamp = Math.max(timestamp, predicted.endTimestamp());
             callCount += predicted.callCount();
         }

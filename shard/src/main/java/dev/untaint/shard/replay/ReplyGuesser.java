@@ -3,24 +3,29 @@ package dev.untaint.shard.replay;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.OpComparison;
+import dev.untaint.protocol.task.ReplyShift;
 import dev.untaint.protocol.task.TaskItem.PredictedReply;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guesses the replies to one run's calls that have no original. After n equal replies of a handler, it guesses n more,
- * so a loop of such calls takes a logarithmic number of tasks. Not thread-safe.
+ * Guesses the replies to one run's calls that have no original. After n replies of a handler that are equal, or that
+ * move like their inputs, it guesses n more. So a loop of such calls takes a logarithmic number of tasks. Not
+ * thread-safe.
  */
 final class ReplyGuesser {
-    private static final int MIN_EQUAL_COUNT = 3;
+    private static final int MIN_REGULAR_COUNT = 3;
 
     private record HandlerId(String service, String handler) {}
 
     private static final class ReplyHistory {
+        /** Its shift is the one from the reply before it. */
         @Nullable PredictedReply last;
 
-        int equalCount;
+        long[] lastInput = new long[0];
+        int regularCount;
         int guessCount;
     }
 
@@ -32,19 +37,24 @@ final class ReplyGuesser {
                 new HandlerId(target.service(), target.handler()), _ -> new ReplyHistory());
         if (predicted == null) {
             history.guessCount++;
-            return history.equalCount >= Math.max(MIN_EQUAL_COUNT, history.guessCount) ? history.last : null;
+            return history.regularCount >= Math.max(MIN_REGULAR_COUNT, history.guessCount) ? history.last : null;
         }
-        history.equalCount = history.last != null && isSameReply(history.last, predicted) ? history.equalCount + 1 : 1;
-        history.last = predicted;
+        PredictedReply last = history.last;
+        RecordedOutput previous = last == null || last.callCount() != predicted.callCount() ? null : last.output();
+        RecordedOutput reply =
+                predicted.output() == null ? null : predicted.adjustReply(predicted.output(), target.input());
+        long[] input = ReplyShift.parseNumbers(target.input());
+        ReplyShift shift = null;
+        boolean isRegular = false;
+        if (previous != null && reply != null) {
+            shift = ReplyShift.findShift(history.lastInput, previous, input, reply);
+            isRegular = OpComparison.isSameOutput(
+                    Objects.requireNonNull(last).adjustReply(previous, target.input()), reply);
+        }
+        history.regularCount = isRegular ? history.regularCount + 1 : 1;
+        history.last =
+                new PredictedReply(predicted.calleeId(), reply, predicted.endTimestamp(), predicted.callCount(), shift);
+        history.lastInput = input;
         return predicted;
-    }
-
-    private static boolean isSameReply(PredictedReply left, PredictedReply right) {
-        RecordedOutput leftOutput = left.output();
-        RecordedOutput rightOutput = right.output();
-        return leftOutput != null
-                && rightOutput != null
-                && left.callCount() == right.callCount()
-                && OpComparison.isSameOutput(leftOutput, rightOutput);
     }
 }

@@ -217,12 +217,14 @@ final class CallEvaluator {
         boolean mayRun = permission && obstacle == null;
         if (mayRun && data.speculative && !data.executing && binding == null && data.links.callees.isEmpty()) {
             // The evaluation of the result makes up for this one.
+            scope.repeatedReruns.countRerun(data, true);
             data.speculative = false;
             data.settled = false;
             executions.requestRun(data, true);
             return;
         }
         boolean needsRerun = false;
+        Difference difference = null;
         StepSchedule schedule = StepSchedule.EMPTY;
         if (binding != null && !binding.invoked()) {
             data.truncateSteps(0, false);
@@ -231,6 +233,7 @@ final class CallEvaluator {
         } else {
             StepWalk walk = chooseExecution(data, obstacle != null);
             needsRerun = adoptExecution(data, walk, obstacle);
+            difference = walk.difference;
             schedule = data.invalid ? new StepSchedule(context, data, data.getSteps(data.chosen)) : walk.schedule;
         }
         if (isUnreproduced) {
@@ -243,8 +246,16 @@ final class CallEvaluator {
         boolean awaits = data.awaitedCount > 0;
         data.speculative &= obstacle == null && !data.executing;
         needsRerun |= data.speculative;
-        if (mayRun && !awaits && !data.executing && (needsRerun || (data.original.needsOutline() && !data.verified))) {
+        if (mayRun
+                && !awaits
+                && !data.executing
+                && (needsRerun
+                        ? scope.repeatedReruns.tryStartRerun(data, difference)
+                        : data.original.needsOutline() && !data.verified)) {
             data.speculative = false;
+            if (data.rerun != null && difference != null && difference.kind() == Difference.Kind.REPLY) {
+                RebindWindow.narrowWindow(data);
+            }
             executions.requestRun(data, needsRerun);
         }
         // Without a permission, an obstacle is on its way.
@@ -291,6 +302,7 @@ final class CallEvaluator {
     private boolean adoptExecution(CallData data, StepWalk walk, @Nullable StopReason obstacle) {
         if (walk.result == StepWalk.Result.DIFFERENT && obstacle == null) {
             data.invalid = true;
+            Predictor.predictPut(data, walk);
             return true;
         }
         data.chosen = walk.execution;

@@ -60,6 +60,7 @@ public final class CallScope {
     public final FieldScope fields;
     public final CallStore store;
     public final MarkedChildren markedChildren = new MarkedChildren();
+    public final RepeatedReruns repeatedReruns = new RepeatedReruns();
     public final List<EngineMessage> outbox = new ArrayList<>();
     public final List<PendingItem> items = new ArrayList<>();
     public final Map<CallState, Stop> stops = new LinkedHashMap<>();
@@ -75,9 +76,6 @@ public final class CallScope {
 
     /** Of the calls among {@link #items}. */
     public long oldestItemTimestamp = Long.MAX_VALUE;
-
-    /** A call counts as repeated if it runs again twice without a change of this. */
-    public int generation;
 
     /** The earliest due timestamp of a new child that has turned out to have an original, or to be released. */
     public long refutedTimestamp = Long.MAX_VALUE;

@@ -22,6 +22,7 @@ import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.task.ItemResult;
+import dev.untaint.protocol.task.ReplyShift;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -32,6 +33,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Exchanges bindings and reports between the calls of a request. */
 final class Callees {
+    private enum LinkState {
+        UNLINKED,
+        BOUND,
+        /** The callee keeps an earlier input for now; see {@link RebindWindow}. */
+        POSTPONED
+    }
+
     private final CallScope scope;
 
     Callees(CallScope scope) {
@@ -63,25 +71,36 @@ final class Callees {
             return;
         }
         LongOpenHashSet invokedIds = new LongOpenHashSet(4);
+        int freeSteps = data.invalid ? 0 : RebindWindow.getStepCount(data, stepCount);
+        boolean hasPostponedCall = false;
         for (int stepIndex = 0; stepIndex < stepCount; stepIndex++) {
             List<OutgoingCall> calls = listCalls(data, data.chosen, stepIndex);
+            int earlierAwaitedCount = data.awaitedCount;
             for (int index = 0; index < calls.size(); index++) {
                 OutgoingCall outgoing = calls.get(index);
-                if (!outgoing.rejected()
-                        && bindCallee(
+                LinkState state = outgoing.rejected()
+                        ? LinkState.UNLINKED
+                        : bindCallee(
                                 data,
                                 outgoing,
                                 StepSchedule.inherit(schedule.orders.get(stepIndex), data.position, stepIndex, index),
                                 schedule.sleepFloors[stepIndex],
-                                permitted)) {
+                                permitted,
+                                freeSteps <= 0);
+                if (state != LinkState.UNLINKED) {
                     invokedIds.add(outgoing.calleeId());
-                    data.awaitedCount += data.links.isAwaited(outgoing.calleeId()) ? 1 : 0;
                 }
+                data.awaitedCount += state == LinkState.BOUND && data.links.isAwaited(outgoing) ? 1 : 0;
+                hasPostponedCall |= state == LinkState.POSTPONED;
             }
+            freeSteps -= data.awaitedCount > earlierAwaitedCount ? 1 : 0;
+        }
+        if (hasPostponedCall && !data.invalid) {
+            RebindWindow.widenWindow(data);
         }
         for (OutgoingCall outgoing : listKnownCalls(data)) {
             if (invokedIds.add(outgoing.calleeId())) {
-                bindCallee(data, outgoing, null, 0, permitted);
+                bindCallee(data, outgoing, null, 0, permitted, false);
             }
         }
     }
@@ -96,17 +115,22 @@ final class Callees {
         return calls;
     }
 
-    /** {@code start} is null to retract the call. Returns whether the callee is linked. */
-    private boolean bindCallee(
-            CallData data, OutgoingCall outgoing, @Nullable StepOrder start, long sleepFloorMillis, boolean permitted) {
+    /** {@code start} is null to retract the call. */
+    private LinkState bindCallee(
+            CallData data,
+            OutgoingCall outgoing,
+            @Nullable StepOrder start,
+            long sleepFloorMillis,
+            boolean permitted,
+            boolean postponesInput) {
         long id = outgoing.calleeId();
         CallLinks.Callee link = data.links.callees.get(id);
         CallTarget target = data.findTarget(outgoing);
         if (link == null && target != null && !data.invalid) {
-            link = new CallLinks.Callee(id, target.service(), target.key(), 0, null);
+            link = new CallLinks.Callee(id, target.service(), target.key(), 0, null, null);
         }
         if (link == null) {
-            return false;
+            return LinkState.UNLINKED;
         }
         byte[] input = start == null || outgoing.target() == null
                 ? null
@@ -120,7 +144,12 @@ final class Callees {
                 HashCommon.murmurHash3(lastTimestamp) + 4 * sleepFloorMillis + (permitted ? 1 : 0) + (hasReply ? 2 : 0);
         long hash = CallScope.hashMessage(flags, order, input);
         if (hash != link.bindHash()) {
-            data.links.callees.put(id, new CallLinks.Callee(id, link.service(), link.key(), hash, link.report()));
+            CallReport report = postponesInput ? StepWalk.findReport(data, outgoing) : null;
+            if (report != null && !CallReport.isCurrent(report, outgoing)) {
+                return LinkState.POSTPONED;
+            }
+            data.links.callees.put(
+                    id, new CallLinks.Callee(id, link.service(), link.key(), hash, link.report(), link.shift()));
             CallTarget original = data.findOriginalTarget(id);
             CallOrigin origin = data.origin;
             scope.outbox.add(new EngineMessage.Bind(
@@ -142,7 +171,7 @@ final class Callees {
                             sleepFloorMillis,
                             lastTimestamp)));
         }
-        return true;
+        return LinkState.BOUND;
     }
 
     /** Returns an epoch that no step of an active call's callees has ever preceded. */
@@ -241,6 +270,8 @@ final class Callees {
         }
         var report = new CallReport(
                 state,
+                CallReport.digestInput(binding.input()),
+                binding.input() == null ? new long[0] : ReplyShift.parseNumbers(binding.input()),
                 output,
                 StepOrder.create(last.epoch(), last.timestamp()),
                 sleepFloorMillis,
@@ -249,6 +280,7 @@ final class Callees {
                 MovedRequests.summarize(data));
         long flags = HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(callCount) + sleepFloorMillis)
                         + report.targets().hashCode())
+                + HashCommon.murmurHash3(report.inputDigest())
                 + state.ordinal()
                 + (report.changed() ? 4 : 0)
                 + (output == null ? 0 : 8L * output.outcome().ordinal());

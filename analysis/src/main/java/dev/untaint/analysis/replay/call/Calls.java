@@ -31,6 +31,7 @@ public final class Calls {
     private final LinkedHashSet<CallData> unpublished = new LinkedHashSet<>();
 
     private long suspectCount;
+    private long evaluationCount;
 
     public Calls(CallScope scope, RevisionQueue queue) {
         this.scope = scope;
@@ -106,14 +107,19 @@ public final class Calls {
                 long id = DerivedIds.parseCalleeId(callee.path());
                 // An unchanged leaf has not kept its last binding.
                 links.callees.put(
-                        id, new CallLinks.Callee(id, callee.service(), callee.key(), 0, links.findReport(id)));
+                        id, new CallLinks.Callee(id, callee.service(), callee.key(), 0, links.findReport(id), null));
                 data.active = true;
             }
             case EngineMessage.Report report ->
                 links.callees.computeIfPresent(
                         report.calleeId(),
-                        (id, link) ->
-                                new CallLinks.Callee(id, link.service(), link.key(), link.bindHash(), report.report()));
+                        (id, link) -> new CallLinks.Callee(
+                                id,
+                                link.service(),
+                                link.key(),
+                                link.bindHash(),
+                                report.report(),
+                                Predictor.findShift(data, link, report.report())));
             case EngineMessage.BindChild(CallAddress _, CallOrigin _, SendBinding sent) -> {
                 links.sendBinding = sent;
                 unconfirmed.onBinding(data);
@@ -229,6 +235,8 @@ public final class Calls {
                 data.speculative = true;
                 // It depends on the executor's carried writes.
                 data.missCount = 0;
+            } else if (call.deferred) {
+                continue;
             } else {
                 suspectCount++;
             }
@@ -240,6 +248,8 @@ public final class Calls {
     private void evaluate(CallState call) {
         CallData data = scope.store.getData(call);
         evaluator.evaluate(data);
+        call.released = false;
+        evaluationCount++;
         // The walks of its other executions may have raised these. Its last walk has checked each step that stays.
         scope.fields.suspects.removeIf(suspect -> call.equals(suspect.owner()));
         scope.fields.workCount += 4;
@@ -302,7 +312,7 @@ public final class Calls {
         return executions.executionCount;
     }
 
-    public long getRepetitionCount() {
-        return executions.repetitionCount;
+    public long getEvaluationCount() {
+        return evaluationCount;
     }
 }

@@ -48,9 +48,6 @@ final class Executions {
 
     long executionCount;
 
-    /** The executions that replace an earlier rerun. */
-    long repetitionCount;
-
     private final CallScope scope;
     private final Map<HandlerId, Boolean> resubmittableByHandler = new HashMap<>();
     private final Map<HandlerId, Set<CallState>> waitingRoots = new HashMap<>();
@@ -138,9 +135,6 @@ final class Executions {
         int replyDigest = getReplyDigest(data);
         data.executing = true;
         executionCount++;
-        repetitionCount +=
-                data.rerun != null && data.rerun.output() != null && data.generation == scope.generation ? 1 : 0;
-        data.generation = scope.generation;
         scope.oldestItemTimestamp =
                 Math.min(scope.oldestItemTimestamp, data.call.timestamp == 0 ? Long.MAX_VALUE : data.call.timestamp);
         if (item.length > TaskItem.MAX_BYTES || round > MAX_FURTHER_READ_ROUNDS) {

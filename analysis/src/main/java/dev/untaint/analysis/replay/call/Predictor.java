@@ -1,5 +1,6 @@
 package dev.untaint.analysis.replay.call;
 
+import dev.untaint.analysis.replay.access.Access;
 import dev.untaint.analysis.replay.field.StepSite;
 import dev.untaint.analysis.replay.message.CallReport;
 import dev.untaint.analysis.replay.read.LoadedRecord;
@@ -8,12 +9,19 @@ import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.analysis.replay.state.CallLinks;
 import dev.untaint.analysis.replay.state.SiteView;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.replay.CallExecution;
+import dev.untaint.model.replay.Difference;
 import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.Observations;
+import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StepShift;
+import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.Limits;
+import dev.untaint.model.step.OpComparison;
+import dev.untaint.protocol.task.ReplyShift;
 import dev.untaint.protocol.task.TaskItem;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import java.util.ArrayList;
@@ -21,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Predicts what the next run of one call sees. One thread uses it at a time. */
 final class Predictor {
@@ -139,13 +148,93 @@ final class Predictor {
         return predicted;
     }
 
+    /**
+     * Tells the fold what the rerun of {@code walk} has put into the field on whose get it has turned out invalid. The
+     * next rerun may have to wait, and the guesses for later links need that put meanwhile.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    static void predictPut(CallData data, StepWalk walk) {
+        CallExecution rerun = data.rerun;
+        Difference difference = walk.difference;
+        if (rerun == null
+                || walk.execution != rerun
+                || difference == null
+                || difference.kind() != Difference.Kind.FIELD) {
+            return;
+        }
+        List<ExecutedStep> steps = rerun.steps();
+        String field = difference.field();
+        if (!(findAccess(data, walk, walk.validCount, field) instanceof Access.Get(Value.Int(long observed)))) {
+            return;
+        }
+        boolean hasOutdatedReply = false;
+        for (int index = walk.validCount + 1; index < Math.min(steps.size(), data.placed.size()); index++) {
+            List<OutgoingCall> calls = steps.get(index - 1).calls();
+            for (int callIndex = 0; callIndex < calls.size(); callIndex++) {
+                OutgoingCall call = calls.get(callIndex);
+                CallReport report = StepWalk.findReport(data, call);
+                RecordedOutput reply = report == null ? null : findReply(data, call.calleeId(), report);
+                if (!CallReport.isCurrent(report, call)) {
+                    hasOutdatedReply = true;
+                } else if (reply != null
+                        && !OpComparison.isSameOutput(
+                                reply, steps.get(index).replies().get(callIndex))) {
+                    return;
+                }
+            }
+            if (findAccess(data, walk, index, field) instanceof Access.Put(Value.Int(long written))) {
+                data.fields.expectPut(field, data.placed.get(index).site(), observed, written, hasOutdatedReply);
+                return;
+            }
+        }
+    }
+
+    private static @Nullable Access findAccess(CallData data, StepWalk walk, int stepIndex, String field) {
+        return data.createPlacement(walk.execution, stepIndex, walk.schedule.orders.get(stepIndex))
+                .accesses()
+                .findAccess(field);
+    }
+
+    /** Returns how the reply of {@code callee} follows its input, given its last report and {@code next}, or null. */
+    static @Nullable ReplyShift findShift(CallData data, CallLinks.Callee callee, CallReport next) {
+        CallReport last = callee.report();
+        if (last == null || last.inputDigest() == next.inputDigest()) {
+            return callee.shift();
+        }
+        RecordedOutput lastReply = findReply(data, callee.calleeId(), last);
+        RecordedOutput nextReply = findReply(data, callee.calleeId(), next);
+        return lastReply == null || nextReply == null
+                ? null
+                : ReplyShift.findShift(
+                        getInputNumbers(data, callee.calleeId(), last),
+                        lastReply,
+                        getInputNumbers(data, callee.calleeId(), next),
+                        nextReply);
+    }
+
+    private static @Nullable RecordedOutput findReply(CallData data, long calleeId, CallReport report) {
+        if (report.state() != CallReport.State.REPLIED) {
+            return null;
+        }
+        return report.output() != null ? report.output() : data.original.findReply(calleeId);
+    }
+
+    private static long[] getInputNumbers(CallData data, long calleeId, CallReport report) {
+        CallTarget original = report.inputDigest() == 0 ? data.findOriginalTarget(calleeId) : null;
+        return original == null ? report.inputNumbers() : ReplyShift.parseNumbers(original.input());
+    }
+
     private static List<TaskItem.PredictedReply> listReplies(CallData data) {
         List<TaskItem.PredictedReply> replies = new ArrayList<>();
         for (CallLinks.Callee callee : data.links.callees.values()) {
             CallReport report = callee.report();
             if (report != null && report.state() == CallReport.State.REPLIED) {
                 replies.add(new TaskItem.PredictedReply(
-                        callee.calleeId(), report.output(), report.end().timestamp(), report.callCount()));
+                        callee.calleeId(),
+                        report.output(),
+                        report.end().timestamp(),
+                        report.callCount(),
+                        callee.shift()));
             }
         }
         return replies;

@@ -67,6 +67,9 @@ final class StepWalk {
     private final CallData data;
     private final List<ExecutedStep> steps;
 
+    /** A step so far has a reply that its callee has not given to its present input. */
+    private boolean hasOutdatedReply;
+
     /**
      * The first {@code originalCount} steps of the original are placed, and stay so where the execution equals
      * them.
@@ -125,7 +128,7 @@ final class StepWalk {
                     validCount,
                     isShared && execution != null ? data.createPlacement(null, validCount, getNextOrder()) : step,
                     false);
-            data.fields.confirmStep(step);
+            data.fields.confirmStep(step, hasOutdatedReply);
             sharedCount += isShared ? 1 : 0;
         }
         if (execution == null || execution.output() != null) {
@@ -134,16 +137,21 @@ final class StepWalk {
         return hasStoppedCallee(validCount - 1) ? Result.BLOCKED : Result.SUSPENDED;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private @Nullable Result checkInputs() {
         ExecutedStep step = steps.get(validCount);
         if (validCount > 0 && hasStoppedCallee(validCount - 1)) {
             return Result.BLOCKED;
         }
+        boolean isRerun = execution != null && execution == data.rerun;
         List<OutgoingCall> calls =
                 validCount == 0 ? List.of() : steps.get(validCount - 1).calls();
         for (int index = 0; index < calls.size(); index++) {
             CallReport report = findReport(data, calls.get(index));
-            RecordedOutput reply = report == null
+            boolean isOutdated = !calls.get(index).rejected() && !CallReport.isCurrent(report, calls.get(index));
+            hasOutdatedReply |= isOutdated;
+            // A rerun may have guessed the reply to a new input. The call then awaits a report, and checks that.
+            RecordedOutput reply = report == null || (isOutdated && isRerun)
                     ? null
                     : report.output() != null
                             ? report.output()

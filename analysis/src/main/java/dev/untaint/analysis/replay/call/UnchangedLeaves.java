@@ -42,7 +42,15 @@ final class UnchangedLeaves {
             return false;
         }
         var report = new CallReport(
-                CallReport.State.REPLIED, null, record.order, 0, 0, false, MovedRequests.summarizeUnchanged(record));
+                CallReport.State.REPLIED,
+                0,
+                new long[0],
+                null,
+                record.order,
+                0,
+                0,
+                false,
+                MovedRequests.summarizeUnchanged(record));
         scope.outbox.add(new EngineMessage.Report(binding.caller(), DerivedIds.parseCalleeId(callee.path()), report));
         return true;
     }

@@ -47,8 +47,8 @@ final class FieldNode {
 
     boolean changesWrites;
 
-    /** {@link ShiftedPuts} must not guess its put. */
-    boolean checked;
+    /** Present once its put has been checked after a get of its request. */
+    ShiftedPuts.@Nullable Basis basis;
 
     /** The shard's value may not follow from {@link #base}, so the node counts as a change. */
     boolean stale;

@@ -136,7 +136,7 @@ public final class FieldScope {
     }
 
     public void discardGuesses() {
-        List.copyOf(guessingFields).forEach(ShiftedPuts::discardGuesses);
+        List.copyOf(guessingFields).forEach(ShiftedPuts::refuteGuesses);
     }
 
     /** Returns an equal string, which for a frequent field name or call path is a shared one. */

@@ -147,8 +147,8 @@ public final class FieldState extends FoldTask {
         }
         if (counter != null) {
             counter.countChange(node, -1);
-        } else if (scope.context.replays && node.access != null) {
-            checkShift(node, access);
+        } else if (shiftedPuts != null) {
+            shiftedPuts.endGuess(node);
         }
         replaceAccess(node, access);
         if (counter == null) {
@@ -163,23 +163,28 @@ public final class FieldState extends FoldTask {
         key.onValuesChanged(node);
     }
 
-    /** Compares the guess for the put of {@code node} with {@code access}, which its call has checked. */
-    private void checkShift(FieldNode node, @Nullable Access access) {
-        Long shifted = ShiftedPuts.computeShift(node);
-        boolean isHit = shifted != null && new Access.Put(new Value.Int(shifted)).equals(access);
-        shiftedPuts = shiftedPuts == null && isHit && !pinned ? new ShiftedPuts(this) : shiftedPuts;
-        node.checked = true;
-        if (shiftedPuts != null) {
-            shiftedPuts.onChecked(node, isHit);
+    /** The call of the step at {@code site} has checked its put. See {@link ShiftedPuts#onChecked}. */
+    void confirmPut(StepSite site, boolean followsOutdatedReply) {
+        FieldNode node = findNode(site);
+        if (node != null && !pinned && (shiftedPuts != null || ShiftedPuts.isPutAfterGet(node))) {
+            getShiftedPuts().onChecked(node, followsOutdatedReply);
         }
     }
 
-    /** The call of the step at {@code site} keeps that step's recorded access. */
-    void confirmAccess(StepSite site) {
-        FieldNode node = shiftedPuts == null ? null : findNode(site);
-        if (node != null && node.access != null) {
-            checkShift(node, node.access);
+    /** See {@link ShiftedPuts#onInvalidRerun}. */
+    void expectPut(StepSite site, long observed, long written, boolean followsOutdatedReply) {
+        foldBefore(site.order(), site.getSerial());
+        FieldNode node = findNode(site);
+        if (node != null && !pinned) {
+            getShiftedPuts().onInvalidRerun(node, observed, written, followsOutdatedReply);
         }
+    }
+
+    private ShiftedPuts getShiftedPuts() {
+        if (shiftedPuts == null) {
+            shiftedPuts = new ShiftedPuts(this);
+        }
+        return shiftedPuts;
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -192,14 +192,21 @@ public final class KeyFields {
         }
     }
 
-    /** Notes that a bound call keeps {@code placed}, so that the folds do not guess another put for it. */
-    public void confirmStep(PlacedStep placed) {
-        for (String field : placed.accesses().fields().keySet()) {
-            FieldState state = fields.get(field);
+    /** Notes that a bound call keeps {@code placed}. See {@link ShiftedPuts#onChecked}. */
+    public void confirmStep(PlacedStep placed, boolean followsOutdatedReply) {
+        placed.accesses().fields().forEach((field, access) -> {
+            FieldState state = access.access() instanceof Access.Put put && put.value() instanceof Value.Int
+                    ? fields.get(field)
+                    : null;
             if (state != null) {
-                state.confirmAccess(placed.site());
+                state.confirmPut(placed.site(), followsOutdatedReply);
             }
-        }
+        });
+    }
+
+    /** See {@link ShiftedPuts#onInvalidRerun}. */
+    public void expectPut(String field, StepSite site, long observed, long written, boolean followsOutdatedReply) {
+        getField(field).expectPut(site, observed, written, followsOutdatedReply);
     }
 
     /** Like {@link #findDifference}, for a step that will not be placed, so that no counter checks its adds. */

@@ -1,12 +1,16 @@
 package dev.untaint.analysis.replay.message;
 
+import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StepOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a callee ends in the corrected history.
  *
+ * @param inputDigest the {@link #digestInput} of the binding that it answers
+ * @param inputNumbers the first integers of that input, unless it is the original's
  * @param output null if it is the original's
  * @param end has the timestamp of the callee's last step
  * @param sleepFloorMillis of that step; see {@link dev.untaint.model.replay.RerunClock}
@@ -16,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record CallReport(
         State state,
+        long inputDigest,
+        long[] inputNumbers,
         @Nullable RecordedOutput output,
         StepOrder end,
         long sleepFloorMillis,
@@ -27,5 +33,16 @@ public record CallReport(
         /** The callee, or a call below it, has stopped, or sleeps beyond the cut. So it does not reply in this pass. */
         STOPPED,
         NOT_INVOKED
+    }
+
+    /** Returns 0 exactly if {@code input} is null, which stands for the original's. */
+    public static long digestInput(byte @Nullable [] input) {
+        return input == null ? 0 : ByteSlice.computeHash(0, input) | 1;
+    }
+
+    /** Returns whether {@code report}, or the original's reply if that is null, answers the input of {@code call}. */
+    public static boolean isCurrent(@Nullable CallReport report, OutgoingCall call) {
+        return (report == null ? 0 : report.inputDigest)
+                == digestInput(call.target() == null ? null : call.target().input());
     }
 }

@@ -53,7 +53,6 @@ public final class CallData {
             ItemResult.@Nullable NotReplayable executorObstacle,
             @Nullable CallExecution rerun,
             @Nullable CodeUse codeUse,
-            int generation,
             int source,
             int sharedCount,
             List<StepOrder> orders,
@@ -113,9 +112,6 @@ public final class CallData {
     /** That of {@link #rerun}. */
     public @Nullable CodeUse codeUse;
 
-    /** That of the time window at the last execution. */
-    public int generation;
-
     /** The execution that {@link #placed} follows; null for the original. */
     public @Nullable CallExecution chosen;
 
@@ -143,6 +139,9 @@ public final class CallData {
 
     /** The consecutive results of executors that were not valid. */
     public int missCount;
+
+    /** Of its {@code RebindWindow}. It is not encoded, since no result depends on it. */
+    public int windowHalvings;
 
     /** No execution is valid, so the later ones of {@link #placed} are only predictions. */
     public boolean invalid;
@@ -450,7 +449,6 @@ public final class CallData {
                 executorObstacle,
                 rerun,
                 codeUse,
-                generation,
                 chosen == null ? 0 : chosen == rerun ? 2 : 1,
                 sharedCount,
                 orders,
@@ -479,7 +477,6 @@ public final class CallData {
         executorObstacle = packed.executorObstacle;
         rerun = packed.rerun;
         codeUse = packed.codeUse;
-        generation = packed.generation;
         chosen = packed.source == 0 ? null : packed.source == 2 ? rerun : findBaseExecution();
         sharedCount = packed.sharedCount;
         committedCount = packed.orders.size() - (packed.watch == null ? 0 : 1);

@@ -4,7 +4,9 @@ import dev.untaint.analysis.replay.message.CallBinding;
 import dev.untaint.analysis.replay.message.CallReport;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.message.SendBinding;
+import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StopReason;
+import dev.untaint.protocol.task.ReplyShift;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /** What a call has exchanged with its caller or sender, its callees and its children. One thread uses it at a time. */
 public final class CallLinks {
-    /** {@code bindHash} is that of the last binding sent, or 0. */
+    /**
+     * A call that this call makes, or has made.
+     *
+     * @param bindHash that of the last binding sent, or 0
+     * @param shift how the reply has moved at the last change of the input
+     */
     public record Callee(
             long calleeId,
             String service,
             String key,
             long bindHash,
-            @Nullable CallReport report) {}
+            @Nullable CallReport report,
+            @Nullable ReplyShift shift) {}
 
     /**
      * A child request that the call sends, or has sent.
@@ -63,10 +71,10 @@ public final class CallLinks {
         return callee == null ? null : callee.report;
     }
 
-    /** Returns whether the callee has not reported since it is invoked. */
-    public boolean isAwaited(long calleeId) {
-        CallReport report = findReport(calleeId);
-        return report == null || report.state() == CallReport.State.NOT_INVOKED;
+    /** Returns whether the callee has not reported since it is invoked with the input of {@code call}. */
+    public boolean isAwaited(OutgoingCall call) {
+        CallReport report = findReport(call.calleeId());
+        return report == null || report.state() == CallReport.State.NOT_INVOKED || !CallReport.isCurrent(report, call);
     }
 
     Packed pack() {

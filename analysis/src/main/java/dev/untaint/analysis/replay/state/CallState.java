@@ -18,6 +18,21 @@ public final class CallState implements StepOwner {
 
     public boolean queued;
 
+    /** It is in the engine's backlog of repeated reruns, and is evaluated when it leaves that. */
+    public boolean deferred;
+
+    /** It has left the backlog, and has not been evaluated since. */
+    public boolean released;
+
+    /** The low bits of the backlog's batch that has had its last repeated rerun, or else 0. */
+    public short batchNumber;
+
+    /** Its last rerun was speculative. */
+    public boolean hasSpeculated;
+
+    /** The time window's generation at its last rerun. Only equality matters. */
+    public short windowGeneration;
+
     /** The partition's next call of the same request. */
     public @Nullable CallState nextOfRequest;
 

@@ -445,7 +445,8 @@ public final class CallStore {
         updateAccountedBytes(data);
         unevaluated.remove(data.unevaluatedEntry);
 
-        boolean waits = !data.settled || (data.active && data.hasCaller() && data.links.binding == null);
+        boolean waits = (!data.settled && !data.call.deferred)
+                || (data.active && data.hasCaller() && data.links.binding == null);
         if (waits) {
             waiting.addLast(data.waitingEntry);
         } else {
