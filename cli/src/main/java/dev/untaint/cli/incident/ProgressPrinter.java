@@ -5,6 +5,8 @@ import dev.untaint.client.RepairStatus;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** Prints a line when a repair changes state, and at an interval while it stays in one. */
@@ -12,6 +14,7 @@ final class ProgressPrinter {
     private static final Duration INTERVAL = Duration.ofSeconds(2);
 
     private final PrintWriter out;
+    private final Set<String> printedWarnings = new HashSet<>();
     private String lastState = "";
     private Instant nextTime = Instant.MIN;
 
@@ -37,6 +40,16 @@ final class ProgressPrinter {
                         requestCount,
                         describeProgress(status),
                         describeChain(status))));
+        if (status.isReplay() && (lastState.equals("tracing") || lastState.equals("staging"))) {
+            status.json().path("warnings").forEach(warning -> printWarningOnce(warning.asString()));
+        }
+    }
+
+    /** A warning that differs from an earlier one only in its numbers, such as a replay's lag, is a repetition. */
+    private void printWarningOnce(String warning) {
+        if (printedWarnings.add(warning.replaceAll("\\d+", ""))) {
+            out.println(TerminalText.escape("warning: " + warning));
+        }
     }
 
     private static String describeCounts(RepairStatus status) {

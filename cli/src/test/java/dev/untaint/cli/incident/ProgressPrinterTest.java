@@ -39,6 +39,19 @@ class ProgressPrinterTest {
                 .isEqualTo("Repair 1: tracing, 25%, waiting for the chain on field number of key all of service order");
     }
 
+    @Test
+    void printsEachWarningOfARunningReplayOnce() {
+        var output = new StringWriter();
+        var printer = new ProgressPrinter(new PrintWriter(output));
+        String json = "{\"id\": \"1\", \"mode\": \"replay\", \"state\": \"%s\", \"warnings\": [\"%d s behind\"]}";
+
+        printer.update(new RepairStatus(JsonMapper.shared().readTree(json.formatted("tracing", 4))));
+        printer.update(new RepairStatus(JsonMapper.shared().readTree(json.formatted("staging", 12))));
+
+        assertThat(output.toString().lines())
+                .containsExactly("Repair 1: tracing", "warning: 4 s behind", "Repair 1: staging");
+    }
+
     private static String formatProgress(String statusJson) {
         var output = new StringWriter();
         new ProgressPrinter(new PrintWriter(output))

@@ -33,6 +33,9 @@ final class Convergence {
     /** A round is slow once its frontier has fallen behind the clock for this long. */
     private static final long TREND_MILLIS = 3_000;
 
+    /** The frontier's speed, relative to the clock, says nothing between this and its inverse. */
+    private static final double CONVERGING_FACTOR = 0.75;
+
     /** History that precedes the run by more than this says nothing about the live traffic. */
     private static final long RECENT_HISTORY_MILLIS = 30_000;
 
@@ -51,6 +54,7 @@ final class Convergence {
     private boolean includesMixed;
     private long slowMillis;
     private boolean isFrontierSlow;
+    private boolean isFrontierFast;
     private boolean areRoundsSlow;
 
     /** The current round replays what arrived before the last throttle. */
@@ -74,7 +78,7 @@ final class Convergence {
     }
 
     boolean isDiverging() {
-        return isFrontierSlow || areRoundsSlow;
+        return isFrontierSlow || (areRoundsSlow && !isFrontierFast);
     }
 
     /** {@code isReplaying} means that the frontier is before the round's cut, and that no shard has failed. */
@@ -91,11 +95,12 @@ final class Convergence {
         Sample windowStart = findSample(nowMillis - RATE_WINDOW_MILLIS);
         samples.removeIf(sample -> sample.timeMillis < windowStart.timeMillis);
         Sample start = findSample(nowMillis - TREND_MILLIS);
-        isFrontierSlow = isReplaying
-                && nowMillis - start.timeMillis >= TREND_MILLIS
-                && start.frontierMillis >= recentMillis
-                && frontierMillis > start.frontierMillis
-                && frontierMillis - start.frontierMillis < (nowMillis - start.timeMillis) / 4 * 3;
+        long elapsedMillis = nowMillis - start.timeMillis;
+        double speed = isReplaying && elapsedMillis >= TREND_MILLIS
+                ? (double) (frontierMillis - start.frontierMillis) / elapsedMillis
+                : 0;
+        isFrontierSlow = speed > 0 && speed < CONVERGING_FACTOR && start.frontierMillis >= recentMillis;
+        isFrontierFast = speed > 1 / CONVERGING_FACTOR;
     }
 
     /** Returns the last sample up to {@code timeMillis}, or else the first. */

@@ -65,6 +65,16 @@ class ConvergenceTest {
     }
 
     @Test
+    void longRoundDoesNotDivergeWhileItsFrontierCatchesUp() {
+        convergence.throttleIfOverdue(6_000, 5_000);
+        assertThat(convergence.isDiverging()).isTrue();
+
+        advanceFrontier(START_MILLIS, 2, 4_000);
+
+        assertThat(convergence.isDiverging()).isFalse();
+    }
+
+    @Test
     void windowIsNotRenewedWithoutProgress() {
         advanceFrontier(START_MILLIS, 0.25, 3_250);
         ThrottleWindow window = convergence.getWindow();
