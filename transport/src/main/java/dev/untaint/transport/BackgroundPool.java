@@ -31,6 +31,7 @@ public final class BackgroundPool implements Background, AutoCloseable {
     private static final long OWNER_SAMPLE_INTERVAL_NANOS = 1_000_000_000;
 
     private final ThreadLocal<ThreadTimes> lastThreadTimes = ThreadLocal.withInitial(ThreadTimes::read);
+    private final WorkMeter meter = new WorkMeter();
     private final Executor owner;
     private final ThreadLimit threadLimit;
     private final ForkJoinPool pool;
@@ -59,6 +60,7 @@ public final class BackgroundPool implements Background, AutoCloseable {
 
         void runWorker() {
             List<ForkJoinTask<?>> started = new ArrayList<>();
+            boolean wasWorking = meter.setWorking(true);
             for (int index; !endIfSurplus() && (index = nextIndex.getAndIncrement()) < taskCount; ) {
                 for (int unclaimed = taskCount - nextIndex.get(); unclaimed > 0 && addWorker(); unclaimed--) {
                     started.add(ForkJoinTask.adapt(this::runWorker).fork());
@@ -71,7 +73,9 @@ public final class BackgroundPool implements Background, AutoCloseable {
                 }
                 sampleThreadTimes();
             }
+            meter.setWorking(false);
             started.reversed().forEach(ForkJoinTask::join);
+            meter.setWorking(wasWorking);
         }
 
         private boolean addWorker() {
@@ -105,7 +109,17 @@ public final class BackgroundPool implements Background, AutoCloseable {
 
     @Override
     public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
-        pool.execute(() -> owner.execute(runTask(task, onSuccess, onFailure)));
+        pool.execute(() -> {
+            boolean wasWorking = meter.setWorking(true);
+            Runnable callback = runTask(task, onSuccess, onFailure);
+            meter.setWorking(wasWorking);
+            owner.execute(callback);
+        });
+    }
+
+    @Override
+    public WorkTimes getWorkTimes() {
+        return meter.getTimes();
     }
 
     @Override

@@ -344,7 +344,7 @@ final class GroupLeader {
     }
 
     private void reconcileIfActive() {
-        if (participant.isActive() || copySource.isDeciding()) {
+        if ((participant.isActive() && !participant.isInLongRound()) || copySource.isDeciding()) {
             term.loop.requestRun();
         }
     }

@@ -327,7 +327,7 @@ final class ReplayDriver implements TracingDriver {
         hasNewChildren |= output.revisions().stream().anyMatch(EncodedRevision::hasNewChild);
         output.tasks().forEach(executors::addTask);
         output.memberChanges().forEach(onMemberChange);
-        if (output.idle() || output.recovery() == RecoveryState.BLOCKED) {
+        if ((output.idle() || output.recovery() == RecoveryState.BLOCKED) && !hasWorkedLong()) {
             term.loop.requestRun();
         } else {
             requestStep();

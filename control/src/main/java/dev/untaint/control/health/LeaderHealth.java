@@ -31,6 +31,7 @@ final class LeaderHealth {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderHealth.class);
     private static final int DISK_OBSERVER_ID = -1;
     private static final int CPU_OBSERVER_ID = -2;
+    private static final int REPLAY_OBSERVER_ID = -3;
 
     /** A repair uses only the leader's disk, and may add this lag. */
     private static final long REPAIR_DISK_DELAY_MILLIS = 500;
@@ -38,13 +39,17 @@ final class LeaderHealth {
     /** The coordinator and each group's leader send each other several lineage checks in this time. */
     private static final long WITNESS_TIMEOUT_MILLIS = 600;
 
-    /** Groups that exchange messages for longer than this probe each other, since a silence alone shows nothing. */
+    /**
+     * While groups exchange messages, a leader probes one that has acknowledged nothing for this long, since a silence
+     * alone shows nothing.
+     */
     private static final long EXCHANGE_MILLIS = 1_000;
 
     /** Another log, or the own one, as this leader observes it. */
     private static final class ObservedLog {
         final CandidateProber prober;
         long heardMillis;
+        long acknowledgedCount;
 
         ObservedLog(CandidateProber prober, long heardMillis) {
             this.prober = prober;
@@ -67,6 +72,7 @@ final class LeaderHealth {
     private final LoopMonitor loop;
     private final HealthJudge judge;
     private final DiskMonitor disks;
+    private final ReplaySpeedCheck replaySpeed;
     private final Degradation degradation = new Degradation();
     private final Map<Integer, ObservedLog> observedLogs = new TreeMap<>();
     private long exchangeStartMillis = Long.MAX_VALUE;
@@ -82,6 +88,7 @@ final class LeaderHealth {
         HealthJudge.Role role = logId == LogIds.METADATA ? HealthJudge.Role.COORDINATOR : HealthJudge.Role.LOG_LEADER;
         judge = new HealthJudge(role, NodeIds.REPLICA_COUNT, replica, loop);
         disks = new DiskMonitor(log);
+        replaySpeed = new ReplaySpeedCheck(node.environment().background());
     }
 
     /** Returns the observer id of a log's leader, which is above those of shards and follows the order of log ids. */
@@ -132,7 +139,14 @@ final class LeaderHealth {
         ObservedLog observed = observedLogs.get(reply.logId());
         if (observed != null) {
             observed.prober.onReply(senderNodeId, reply);
+            if (reply.logId() != logId) {
+                replaySpeed.onPeerReply(reply);
+            }
         }
+    }
+
+    int measureReplaySpeedPercent() {
+        return replaySpeed.measureSpeedPercent();
     }
 
     void onAppend(int shardId) {
@@ -150,10 +164,21 @@ final class LeaderHealth {
         }
     }
 
-    void onExchangeMessage(int senderNodeId) {
+    /** A new acknowledgement shows that the link works in both directions. */
+    void onExchangeMessage(int senderNodeId, ControlMessage.ExchangeMessage message) {
         ObservedLog observed = observedLogs.get(NodeIds.getGroup(senderNodeId));
-        if (observed != null) {
-            observed.prober.onBulkMessage(senderNodeId);
+        if (observed == null) {
+            return;
+        }
+        observed.prober.onBulkMessage(senderNodeId);
+        long acknowledgedCount = switch (message) {
+            case ControlMessage.ReplayBatch batch -> batch.receivedCount();
+            case ControlMessage.MembersAck acknowledgement -> acknowledgement.batchCount();
+            default -> observed.acknowledgedCount;
+        };
+        if (acknowledgedCount != observed.acknowledgedCount) {
+            observed.acknowledgedCount = acknowledgedCount;
+            observed.heardMillis = node.getMonotonicMillis();
         }
     }
 
@@ -164,6 +189,10 @@ final class LeaderHealth {
                 case NONE, STARTED -> RepairWork.STARTED;
             };
             repairWork = directive.workShare().isIdle() ? RepairWork.NONE : working;
+            replaySpeed.setRunning(
+                    repairWork == RepairWork.STARTED
+                            && directive.runs().stream().anyMatch(run -> run.engine() != null && run.round() == 1),
+                    node.getMonotonicMillis());
         }
         boolean isExchanging = !directive.runs().isEmpty() || directive.layout().transfer() != null;
         exchangeStartMillis = isExchanging ? Math.min(exchangeStartMillis, node.getMonotonicMillis()) : Long.MAX_VALUE;
@@ -190,6 +219,7 @@ final class LeaderHealth {
             observeLogs(nowMillis);
             compareDisks(repairDiskDelayMillis);
             compareCpus();
+            compareReplaySpeeds();
             judgeLeader(nowMillis);
             return;
         }
@@ -203,22 +233,25 @@ final class LeaderHealth {
         judge.clearObservations();
         observedLogs.clear();
         repairWork = RepairWork.UNKNOWN;
+        replaySpeed.setRunning(false, nowMillis);
         boolean isUnfit = degradation.isDegraded() || loop.getDelayMillis() >= HealthJudge.SLOW_MILLIS;
         log.setVerdict(List.of(), isUnfit ? Set.of(replica) : Set.of());
     }
 
     private void observeLogs(long nowMillis) {
+        boolean needsSpeeds = replaySpeed.tryStartCheck(nowMillis);
         for (int otherLogId = LogIds.METADATA;
                 otherLogId < node.topology().get().getGroupCount();
                 otherLogId++) {
             ObservedLog observed = observedLogs.computeIfAbsent(otherLogId, id -> createObservedLog(id, nowMillis));
             boolean hasSuspicion;
             if (otherLogId == logId) {
-                hasSuspicion = loop.getDelayMillis() >= HealthJudge.SLOW_MILLIS;
+                hasSuspicion = loop.getDelayMillis() >= HealthJudge.SLOW_MILLIS || replaySpeed.isStarved();
             } else if (otherLogId == LogIds.METADATA || logId == LogIds.METADATA) {
                 hasSuspicion = nowMillis - observed.heardMillis > WITNESS_TIMEOUT_MILLIS;
             } else {
-                hasSuspicion = nowMillis - EXCHANGE_MILLIS > exchangeStartMillis;
+                hasSuspicion = needsSpeeds
+                        || nowMillis - EXCHANGE_MILLIS > Math.max(exchangeStartMillis, observed.heardMillis);
             }
             Suspicion suspicion = otherLogId == logId ? Suspicion.OWN_CPU : Suspicion.SILENCE;
             observed.prober.onTick(nowMillis, hasSuspicion ? suspicion : Suspicion.NONE);
@@ -255,14 +288,30 @@ final class LeaderHealth {
         addObservation(CPU_OBSERVER_ID, node.nodeId(), HealthJudge.ESSENTIAL, delaysMillis);
     }
 
+    private void compareReplaySpeeds() {
+        ObservedLog own = observedLogs.get(logId);
+        long[] delaysMillis = new long[NodeIds.REPLICA_COUNT];
+        if (own != null && replaySpeed.isStarved()) {
+            Arrays.setAll(
+                    delaysMillis,
+                    other -> other != replica && ReplaySpeedCheck.isFitSuccessor(own.prober.getCpuTestPercent(other))
+                            ? 0
+                            : HealthJudge.SLOW_MILLIS);
+        }
+        addObservation(REPLAY_OBSERVER_ID, node.nodeId(), HealthJudge.ESSENTIAL, delaysMillis);
+    }
+
     private void judgeLeader(long nowMillis) {
         List<Integer> successors = judge.selectSuccessors(nowMillis);
         if (!isYielding && !successors.isEmpty()) {
             LOG.warn(
-                    "The leader of {} yields to replica {}: {}",
+                    "The leader of {} yields to replica {}: {}{}",
                     LogIds.getName(logId),
                     successors.getFirst(),
-                    listFindings());
+                    listFindings(),
+                    replaySpeed.isStarved()
+                            ? "; its replay gets " + replaySpeed.measureSpeedPercent() + "% of a core per thread"
+                            : "");
         }
         isYielding = !successors.isEmpty();
         log.setVerdict(successors, judge.listUnfitCandidates());
@@ -289,8 +338,9 @@ final class LeaderHealth {
             long cpuDelayMillis = other == replica ? loop.getDelayMillis() : 0;
             for (Map.Entry<Integer, Observation> entry : judge.getObservations().entrySet()) {
                 Observation observation = entry.getValue();
-                long delayMillis =
-                        entry.getKey() == CPU_OBSERVER_ID ? 0 : observation.delaysMillis()[other];
+                long delayMillis = entry.getKey() == CPU_OBSERVER_ID || entry.getKey() == REPLAY_OBSERVER_ID
+                        ? 0
+                        : observation.delaysMillis()[other];
                 if (delayMillis == HealthJudge.NO_RESPONSE) {
                     findings.add(new HealthFinding(HealthFinding.Kind.BROKEN_LINK, nodeId, observation.nodeId(), 0));
                 } else {

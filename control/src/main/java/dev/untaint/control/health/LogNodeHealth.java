@@ -38,14 +38,16 @@ public final class LogNodeHealth {
             case StreamMessage.Append _ -> updateReplica(node.getGroup(), health -> health.onAppend(senderId));
             case ControlMessage.GroupDirective directive ->
                 updateReplica(node.getGroup(), health -> health.onDirective(directive));
-            case ControlMessage.ExchangeMessage _ ->
-                updateReplica(node.getGroup(), health -> health.onExchangeMessage(senderId));
+            case ControlMessage.ExchangeMessage exchanged ->
+                updateReplica(node.getGroup(), health -> health.onExchangeMessage(senderId, exchanged));
             case ControlMessage.LineageEnvelope envelope ->
                 updateReplica(
                         envelope.receiverLogId(), health -> health.onWitnessMessage(senderId, envelope.senderLogId()));
             case HealthMessage.Probe probe
             when probe.delaysMillis().length == NodeIds.REPLICA_COUNT -> {
-                node.send(senderId, loop.createReply(probe));
+                HealthMessage.ProbeReply reply = loop.createReply(probe);
+                LeaderHealth probed = replicasByLogId.get(probe.logId());
+                node.send(senderId, probed == null ? reply : reply.withReplaySpeed(probed.measureReplaySpeedPercent()));
                 updateReplica(probe.logId(), health -> health.onProbe(senderId, probe, true));
             }
             case HealthMessage.RelayedProbe(int observerNodeId, HealthMessage.Probe probe) ->

@@ -42,7 +42,7 @@ public final class CandidateProber {
     private final List<Integer> nodeIds;
     private final long[] delaysMillis;
 
-    private final boolean[] hasPassedCpuTest;
+    private final int[] cpuTestPercents;
 
     /** 0 for a candidate that has replied since the last probe. */
     private final int[] waitTickCounts;
@@ -62,7 +62,7 @@ public final class CandidateProber {
         this.logId = logId;
         this.nodeIds = nodeIds;
         delaysMillis = new long[nodeIds.size()];
-        hasPassedCpuTest = new boolean[nodeIds.size()];
+        cpuTestPercents = new int[nodeIds.size()];
         busyTickCounts = new int[nodeIds.size()];
         waitTickCounts = new int[nodeIds.size()];
     }
@@ -87,14 +87,19 @@ public final class CandidateProber {
      * passed a {@link CpuTest}, it is assumed to be no faster.
      */
     public long estimateDelayMillis(int candidate, long holderDelayMillis) {
-        return Math.max(delaysMillis[candidate], hasPassedCpuTest[candidate] ? 0 : holderDelayMillis);
+        return Math.max(delaysMillis[candidate], cpuTestPercents[candidate] > 0 ? 0 : holderDelayMillis);
+    }
+
+    /** See {@link HealthMessage.ProbeReply#cpuTestPercent}. */
+    public int getCpuTestPercent(int candidate) {
+        return cpuTestPercents[candidate];
     }
 
     public void onReply(int senderNodeId, HealthMessage.ProbeReply reply) {
         int candidate = nodeIds.indexOf(senderNodeId);
         if (candidate >= 0) {
             waitTickCounts[candidate] = 0;
-            hasPassedCpuTest[candidate] = reply.hasPassedCpuTest();
+            cpuTestPercents[candidate] = reply.cpuTestPercent();
             delaysMillis[candidate] = Math.clamp(reply.delayMillis(), 0, HealthJudge.NO_RESPONSE);
         }
     }

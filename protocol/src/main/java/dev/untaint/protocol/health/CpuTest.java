@@ -23,6 +23,7 @@ final class CpuTest {
     private final Clock clock;
     private long nextStartMillis = Long.MIN_VALUE;
     private long expiryMillis = Long.MIN_VALUE;
+    private int percentOfCore;
 
     CpuTest(Clock clock) {
         this.clock = clock;
@@ -38,14 +39,16 @@ final class CpuTest {
         clock.consumeCpu(DURATION_MILLIS);
         clock.schedule(DURATION_MILLIS, () -> {
             long now = clock.getMonotonicMillis();
-            boolean hasPassed =
-                    100 * (clock.getCpuMillis() - startCpuMillis) >= MIN_PERCENT_OF_CORE * (now - startMillis);
+            percentOfCore =
+                    Math.clamp(100 * (clock.getCpuMillis() - startCpuMillis) / Math.max(1, now - startMillis), 0, 100);
+            boolean hasPassed = percentOfCore >= MIN_PERCENT_OF_CORE;
             expiryMillis = hasPassed ? now + VALIDITY_MILLIS : Long.MIN_VALUE;
             nextStartMillis = startMillis + (hasPassed ? REPEAT_MILLIS : FAILURE_BACKOFF_MILLIS);
         });
     }
 
-    boolean hasPassed() {
-        return clock.getMonotonicMillis() < expiryMillis;
+    /** Returns 0 unless a recent test has passed. */
+    int getPercentOfCore() {
+        return clock.getMonotonicMillis() < expiryMillis ? percentOfCore : 0;
     }
 }

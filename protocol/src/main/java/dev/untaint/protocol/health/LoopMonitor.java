@@ -74,7 +74,12 @@ public final class LoopMonitor {
         if (probe.requestsCpuTest() && getDelayMillis() < HealthJudge.SLOW_MILLIS) {
             cpuTest.startIfDue();
         }
-        return new HealthMessage.ProbeReply(probe.observerId(), probe.logId(), getDelayMillis(), cpuTest.hasPassed());
+        return new HealthMessage.ProbeReply(
+                probe.observerId(),
+                probe.logId(),
+                getDelayMillis(),
+                cpuTest.getPercentOfCore(),
+                HealthMessage.ProbeReply.UNKNOWN_PERCENT);
     }
 
     /** Returns whether the loop has been so late, for any reason, that probes may be waiting in its input. */

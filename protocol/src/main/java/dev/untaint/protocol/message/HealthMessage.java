@@ -18,10 +18,18 @@ public sealed interface HealthMessage extends Message {
 
     /**
      * @param delayMillis what the sender's lack of CPU time adds to a request
-     * @param hasPassedCpuTest whether a recent test has shown that the sender would get CPU time for a role
+     * @param cpuTestPercent the share of a core that the sender got in a recent test, if that suffices for a role; else 0
+     * @param replaySpeedPercent the share of a core that its background threads get, if it leads a replay's first round
      */
     @Tag(201)
-    record ProbeReply(int observerId, int logId, long delayMillis, boolean hasPassedCpuTest) implements HealthMessage {}
+    record ProbeReply(int observerId, int logId, long delayMillis, int cpuTestPercent, int replaySpeedPercent)
+            implements HealthMessage {
+        public static final int UNKNOWN_PERCENT = -1;
+
+        public ProbeReply withReplaySpeed(int percent) {
+            return new ProbeReply(observerId, logId, delayMillis, cpuTestPercent, percent);
+        }
+    }
 
     /**
      * A log node tells the other nodes of its group, for each time that it has run out of heap, what it was computing.

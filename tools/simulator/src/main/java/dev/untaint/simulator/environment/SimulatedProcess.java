@@ -42,6 +42,9 @@ public final class SimulatedProcess implements Clock, Background {
     private long deniedMillis;
     private long slowdownId;
     private boolean isSlow;
+    private WorkTimes workTimes = WorkTimes.NONE;
+    private long workMillis;
+    private int workSpeedPercent = -1;
 
     public SimulatedProcess(EventQueue events, MachineClock clock) {
         this.events = events;
@@ -167,6 +170,21 @@ public final class SimulatedProcess implements Clock, Background {
             }
             executeAfter(drawTaskDelayMicros(), callback);
         });
+    }
+
+    /** From now on, the background threads count as always having work, and as getting {@code percent} of a core. */
+    public void setWorkSpeed(int percent) {
+        workTimes = getWorkTimes();
+        workMillis = getMonotonicMillis();
+        workSpeedPercent = percent;
+    }
+
+    @Override
+    public WorkTimes getWorkTimes() {
+        long elapsedMillis = workSpeedPercent < 0 ? 0 : getMonotonicMillis() - workMillis;
+        return new WorkTimes(
+                workTimes.elapsedMillis() + elapsedMillis,
+                workTimes.cpuMillis() + elapsedMillis * workSpeedPercent / 100);
     }
 
     private long drawTaskDelayMicros() {
