@@ -131,6 +131,28 @@ class StateCommandTest {
                 .contains("operator");
     }
 
+    @Test
+    void resumedImportSetsOnlyTheKeysThatItsFirstAttemptHasNot() throws Exception {
+        String firstRow = ROW.formatted("first");
+        String error =
+                importText("s1", firstRow + ROW.formatted("k".repeat(100_000))).requireFailure();
+        String id = error.substring(error.lastIndexOf(' ')).strip();
+        String laterRow = firstRow.replace("1}", "2}");
+        importText("s1", laterRow).requireSuccess();
+
+        importText("s1", firstRow + ROW.formatted("second"), "--from-line", 1, "--import-id", id)
+                .requireSuccess();
+
+        assertThat(runState("export", "s1").requireSuccess().lines())
+                .containsExactlyInAnyOrder(
+                        laterRow.strip(), ROW.formatted("second").strip());
+        assertThat(importText("s1", firstRow, "--import-id", "1" + id.substring(id.indexOf('-')))
+                        .requireFailure())
+                .contains("more than 23 hours ago");
+        importText("s1", firstRow).requireSuccess();
+        assertThat(runState("export", "s1").requireSuccess()).contains(firstRow);
+    }
+
     private static String getCursor(CommandResult result) {
         result.requireSuccess();
         return result.err().substring(result.err().lastIndexOf(' ')).strip();

@@ -319,7 +319,15 @@ public final class AdminClient implements AutoCloseable {
 
     /** Sets the fields of up to 16 MiB of JSON Lines, of which the first has the number {@code firstLine} in errors. */
     public void importState(String service, byte[] lines, long firstLine) throws InterruptedException {
-        String path = getServicePath(service) + "/state?first_line=" + firstLine;
+        importState(service, lines, firstLine, UUID.randomUUID().toString());
+    }
+
+    /** Calls with the same {@code firstLine} and {@code importId} set equal fields of a key only once in 24 hours. */
+    public void importState(String service, byte[] lines, long firstLine, String importId) throws InterruptedException {
+        String path = new Query(getServicePath(service) + "/state")
+                .add("first_line", firstLine)
+                .add("import_id", importId)
+                .toString();
         // An attempt outdates this call's earlier ones, so each needs a sequence of its own.
         HeaderSource headers = () -> createSequenceHeader(getAuditSequence());
         Instant deadline = Instant.now().plus(retryTimeout);

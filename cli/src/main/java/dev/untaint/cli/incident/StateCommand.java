@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -102,15 +103,27 @@ public final class StateCommand {
             @Mixin ConnectionOptions options,
             @Parameters(paramLabel = "SERVICE") String service,
             @Parameters(paramLabel = "FILE", description = "JSON Lines in UTF-8, or - for standard input.") Path file,
-            @Option(names = "--from-line", paramLabel = "N", defaultValue = "1", description = "Resumes an import.")
-                    long fromLine)
+            @Option(names = "--from-line", paramLabel = "N", defaultValue = "1", description = "Skips earlier lines.")
+                    long fromLine,
+            @Option(
+                            names = "--import-id",
+                            paramLabel = "ID",
+                            description = "Resumes that import, and sets no key twice.")
+                    @Nullable String resumedId)
             throws InterruptedException {
         long nextLine = Math.max(1, fromLine);
+        ImportId id = resumedId == null ? ImportId.create(Instant.now()) : ImportId.parse(resumedId);
+        if (resumedId == null) {
+            options.printNote("This is a new import. To resume it, add --import-id " + id);
+        }
         try (AdminClient admin = options.createAdminClient();
                 InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
             var batches = new LineBatches(input, nextLine, FULL_BATCH_BYTES, MAX_LINE_BYTES);
             for (byte[] batch = batches.readBatch(); batch.length > 0; batch = batches.readBatch()) {
-                admin.importState(service, batch, nextLine);
+                if (resumedId != null) {
+                    id.requireResumable(Instant.now());
+                }
+                admin.importState(service, batch, nextLine, id.toString());
                 nextLine = batches.getNextLine();
                 options.printNote("Imported up to line " + (nextLine - 1) + ".");
             }
@@ -118,14 +131,15 @@ public final class StateCommand {
                 options.printNote(file + " has no line " + nextLine + ", so nothing was imported.");
             }
         } catch (IOException error) {
-            throw new UncheckedIOException("cannot read " + file + ": " + error + describeResumption(nextLine), error);
+            throw new UncheckedIOException(
+                    "cannot read " + file + ": " + error + describeResumption(nextLine, id), error);
         } catch (ApiException error) {
-            throw new IllegalArgumentException(error.getMessage() + describeResumption(nextLine), error);
+            throw new IllegalArgumentException(error.getMessage() + describeResumption(nextLine, id), error);
         }
     }
 
-    private static String describeResumption(long line) {
-        return "\nTo resume, repeat the command with --from-line " + line;
+    private static String describeResumption(long line, ImportId id) {
+        return "\nTo resume, repeat the command with --from-line " + line + " --import-id " + id;
     }
 
     private static Query createQuery(String service, @Nullable String prefix) {

@@ -155,9 +155,14 @@ public sealed interface InspectionMessage extends ShardMessage {
     @Tag(253)
     record ImportOpened(long inspectionId, long ticket) implements Response {}
 
-    /** Sets the fields of each of the distinct {@code keys} in a command of its own. */
+    /**
+     * Sets the fields of each of the distinct {@code keys} in a command of its own.
+     *
+     * @param batchId the same for all attempts of one batch, which then set each key once; or empty
+     */
     @Tag(222)
-    record ImportKeys(long inspectionId, long ticket, List<KeyValues> keys) implements InspectionMessage {}
+    record ImportKeys(long inspectionId, long ticket, List<KeyValues> keys, String batchId)
+            implements InspectionMessage {}
 
     /**
      * With {@link Outcome#OK}, all keys are durable. Otherwise that at {@code failedIndex} is the first that is not.

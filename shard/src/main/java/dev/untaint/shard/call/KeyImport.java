@@ -1,7 +1,10 @@
 package dev.untaint.shard.call;
 
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
@@ -19,11 +22,13 @@ import dev.untaint.shard.stream.ShardContext;
 
 /**
  * Runs one request of an import: for each key, a command of one step that sets its fields. They pass {@link Admission}
- * like any other, so a repair can undo an import. Owner thread only.
+ * like any other, so a repair can undo an import. Each has an idempotency key if its batch has an id, so a repetition
+ * does not overwrite what clients have written since. Owner thread only.
  */
 public final class KeyImport {
     private static final String NAME = RequestInfo.IMPORT_PRINCIPAL;
     private static final byte[] EMPTY = {};
+    private static final Codec<KeyValues> VALUES_CODEC = Codecs.get(KeyValues.class);
     private static final long BACKLOG_POLL_MILLIS = 10;
     private static final long BACKLOG_TIMEOUT_MILLIS = 10_000;
 
@@ -104,6 +109,14 @@ public final class KeyImport {
         }
     }
 
+    /**
+     * A line that an operator has corrected since the first attempt is another command. With its backslash, the key has
+     * no second spelling to look up.
+     */
+    private String createIdempotencyKey(KeyValues values) {
+        return request.batchId() + "\\" + CallOwner.Client.digestInput(VALUES_CODEC.encode(values));
+    }
+
     /** It waits well below the backlog at which the ingress refuses clients' commands. */
     public void start() {
         if (!NodeIds.isLogNode(senderNodeId)
@@ -135,6 +148,9 @@ public final class KeyImport {
                         EMPTY,
                         false);
                 call.execution = command;
+                if (!request.batchId().isEmpty()) {
+                    call.setIdempotencyKey(createIdempotencyKey(request.keys().get(index)), 0, false);
+                }
                 parts.runner.startRoot(call);
             }
         }

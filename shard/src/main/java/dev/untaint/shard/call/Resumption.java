@@ -139,7 +139,8 @@ public final class Resumption {
     }
 
     private boolean checkFirstAttempt(Call call, Attempt attempt) {
-        String error = call.findHandlerError(context);
+        // The command of an import brings its own code.
+        String error = call.execution == null ? call.findHandlerError(context) : null;
         if (attempt.repeated) {
             parts.runner.reject(
                     call,

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -46,6 +47,8 @@ public final class ImportEndpoint {
 
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final Pattern IMPORT_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+
     private final AdminServices services;
 
     public ImportEndpoint(AdminServices services) {
@@ -53,7 +56,7 @@ public final class ImportEndpoint {
     }
 
     public void register(RoutesConfig routes) {
-        routes.post(ScanEndpoint.PATH, this::importLines, QueryCheck.accept("first_line"));
+        routes.post(ScanEndpoint.PATH, this::importLines, QueryCheck.accept("first_line", "import_id"));
     }
 
     private void importLines(Context context) throws IOException, InterruptedException {
@@ -61,14 +64,20 @@ public final class ImportEndpoint {
         services.checkService(service);
         long firstLine =
                 Parameters.parseCount("first_line", Objects.requireNonNullElse(context.queryParam("first_line"), "1"));
+        String importId = context.queryParam("import_id");
+        if (importId != null && !IMPORT_ID.matcher(importId).matches()) {
+            throw ApiException.createInvalid("import_id must match " + IMPORT_ID + ", but is " + importId);
+        }
+        // Equal lines in two batches of one import are two commands.
+        String batchId = importId == null ? "" : importId + " " + firstLine;
         var input = new StateLines(
                 context.bodyAsBytes(), services.cluster().get().settings().maxValueBytes(), services.callMemory());
         try (var _ = input.reserveMemory()) {
-            applyLines(context, service, input.parseLines(firstLine), firstLine);
+            applyLines(context, service, input.parseLines(firstLine), firstLine, batchId);
         }
     }
 
-    private void applyLines(Context context, String service, Collection<Line> lines, long firstLine)
+    private void applyLines(Context context, String service, Collection<Line> lines, long firstLine, String batchId)
             throws IOException {
         Topology topology = services.getTopology();
         Map<ShardInfo, List<Line>> linesByShard = lines.stream()
@@ -101,7 +110,10 @@ public final class ImportEndpoint {
                 .gather(Gatherers.mapConcurrent(
                         Math.max(1, linesByShard.size()),
                         entry -> importShard(
-                                entry.getKey(), Objects.requireNonNull(tickets.get(entry.getKey())), entry.getValue())))
+                                entry.getKey(),
+                                Objects.requireNonNull(tickets.get(entry.getKey())),
+                                batchId,
+                                entry.getValue())))
                 .toList();
         Optional<ApiException> failure =
                 failures.stream().flatMap(Optional::stream).min(Comparator.comparing(ApiException::isUnavailable));
@@ -112,13 +124,13 @@ public final class ImportEndpoint {
     }
 
     /** Returns the first failure. */
-    private Optional<ApiException> importShard(ShardInfo shard, long ticket, List<Line> lines) {
+    private Optional<ApiException> importShard(ShardInfo shard, long ticket, String batchId, List<Line> lines) {
         Deque<CompletableFuture<Optional<ApiException>>> running = new ArrayDeque<>();
         Optional<ApiException> failure = Optional.empty();
         for (int start = 0; (start < lines.size() && failure.isEmpty()) || !running.isEmpty(); ) {
             if (start < lines.size() && failure.isEmpty() && running.size() < MAX_REQUESTS_PER_SHARD) {
                 List<Line> part = takePart(lines.subList(start, lines.size()));
-                running.add(sendPart(shard, ticket, part));
+                running.add(sendPart(shard, ticket, batchId, part));
                 start += part.size();
             } else {
                 Optional<ApiException> result = running.remove().join();
@@ -136,11 +148,13 @@ public final class ImportEndpoint {
         return lines.subList(0, count);
     }
 
-    private CompletableFuture<Optional<ApiException>> sendPart(ShardInfo shard, long ticket, List<Line> part) {
+    private CompletableFuture<Optional<ApiException>> sendPart(
+            ShardInfo shard, long ticket, String batchId, List<Line> part) {
         List<KeyValues> keys = part.stream().map(Line::values).toList();
         return services.replicas()
                 .getInspections()
-                .queryShard(shard.id(), id -> new ImportKeys(id, ticket, keys), KeysImported.class, SHARD_TIMEOUT)
+                .queryShard(
+                        shard.id(), id -> new ImportKeys(id, ticket, keys, batchId), KeysImported.class, SHARD_TIMEOUT)
                 .thenApply(response -> response.isEmpty()
                         ? Optional.of(createNoResponseError(shard))
                         : findFailure(response.get(), part));
