@@ -1,7 +1,9 @@
 package dev.untaint.control.group;
 
 import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.report.worklist.MissingBookings;
 import dev.untaint.model.repair.Closure;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.message.ControlMessage;
 import java.util.Collection;
 import java.util.List;
@@ -72,13 +74,16 @@ final class HistoryExpiry {
         }
         isRetaining = true;
         History history = term.state.getHistory();
+        Topology topology = term.state.getLayout().getTopology();
+        List<Closure> closures = term.state.getSavedClosures();
         long fromOffset = retainedOffset;
         Runnable onRetained = () -> {
             isRetaining = false;
             retainedOffset = toOffset;
         };
         term.submitRead(
-                () -> RetainedWorklists.collectRecords(history, epoch, fromOffset, toOffset),
+                () -> RetainedWorklists.collectRecords(
+                        history, new MissingBookings(history, topology, closures), epoch, fromOffset, toOffset),
                 added -> {
                     if (added.equals(RetainedWorklists.EMPTY)) {
                         onRetained.run();

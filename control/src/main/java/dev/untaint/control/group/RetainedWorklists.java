@@ -2,6 +2,7 @@ package dev.untaint.control.group;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
+import dev.untaint.analysis.report.worklist.MissingBookings;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.record.StreamRecord;
@@ -85,8 +86,16 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     }
 
     /** Returns what must be added to this before the offsets of a range expire. It reads the history. */
-    static RetainedWorklists collectRecords(History history, int lastEpoch, long fromOffset, long toOffset) {
+    static RetainedWorklists collectRecords(
+            History history, MissingBookings bookings, int lastEpoch, long fromOffset, long toOffset) {
         Collector collector = new Collector(0);
+        bookings.visitRows(fromOffset, toOffset, row -> {
+            if (row.events().isEmpty()) {
+                int epoch = row.failure().epoch();
+                byte[] record = StreamRecord.CODEC.encode(row.failure());
+                collector.add(new Entry(row.offset(), epoch, epoch, row.shardId(), record, 0, 0, List.of()));
+            }
+        });
         for (int epoch = 1; epoch <= lastEpoch; epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, toOffset, stored -> {
                 if (stored.record() instanceof StreamRecord.RepairRecord record && isNeeded(record)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.MemoryHistory;
+import dev.untaint.analysis.report.worklist.MissingBookings;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.RequestInfo;
@@ -108,7 +109,8 @@ class RetainedWorklistsTest {
     }
 
     private static RetainedWorklists collectAll(History history, int lastEpoch) {
-        return RetainedWorklists.collectRecords(history, lastEpoch, 0, history.getEndOffset());
+        return RetainedWorklists.collectRecords(
+                history, new MissingBookings(history, TOPOLOGY, List.of()), lastEpoch, 0, history.getEndOffset());
     }
 
     private static StreamRecord.Step createStep(long timeMillis) {

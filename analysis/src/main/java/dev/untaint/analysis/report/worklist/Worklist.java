@@ -10,6 +10,8 @@ import dev.untaint.model.repair.SignOff;
 import dev.untaint.model.repair.SignOff.Category;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +115,7 @@ public final class Worklist {
     private final EffectIdStorage storage;
     private final ReportMemory.Allocation allocation;
     private final Long2ObjectOpenHashMap<RowVersion> versionsById = new Long2ObjectOpenHashMap<>();
+    private final LongSet changedBookingIds = new LongOpenHashSet();
     private long eventCount;
     private long lossMillis;
     private boolean truncated;
@@ -167,6 +170,12 @@ public final class Worklist {
         }
     }
 
+    /** Like {@link #addEvent}, for a row of {@link MissingBookings}. */
+    public void addBookingEvent(long requestId, RowEvent event) {
+        changedBookingIds.add(requestId);
+        addEvent(requestId, event);
+    }
+
     /** A group may have dropped rows when their records expired. */
     public void markTruncated() {
         truncated = true;
@@ -191,8 +200,10 @@ public final class Worklist {
 
     public RowVersion getVersion(long effectId, Category category) {
         RowVersion version = versionsById.getOrDefault(effectId, RowVersion.INITIAL);
-        // No later repair makes a missing booking. An omitted emit that is repeated or restored is as it was listed.
-        return category.status().equals(ReportRow.Pairing.RECONCILIATION_FAILED)
+        // A later repair makes only a booking that a repair has taken away.
+        // An omitted emit that is repeated or restored is as it was listed.
+        return (category.status().equals(ReportRow.Pairing.RECONCILIATION_FAILED)
+                                && !changedBookingIds.contains(effectId))
                         || (WITHHELD_STATUSES.contains(category.status())
                                 && version.isRepeatedWithoutEffect()
                                 && !version.isAmbiguous())

@@ -53,7 +53,7 @@ public final class WorklistBuilder {
      */
     public static final String HELD_PART = "worklist/held";
 
-    /** Lists the descendants of reconcilers that have failed in {@code epoch}. */
+    /** Lists the descendants of reconcilers that have failed in {@code epoch}, or that its repair has undone. */
     public static final String FAILED_CHILDREN_PART = "worklist/failed-children";
 
     /** Lists the consequences that are missing after the repair of {@code epoch}, for a {@link ConsequenceJoin}. */
@@ -70,6 +70,9 @@ public final class WorklistBuilder {
 
     /** A {@link RowEvent}. */
     public static final String EVENT_MEMBER = "event";
+
+    /** In {@link #FAILED_CHILDREN_PART}: the {@link RowEvent}s of a row. */
+    public static final String EVENTS_MEMBER = "events";
 
     /** The event is the release of a withheld emit. */
     public static final String WITHHELD_MEMBER = "withheld";
@@ -148,7 +151,7 @@ public final class WorklistBuilder {
         }
         mergePart(HELD_PART).forEachRow(this::addHeldRow);
         mergePart(CHANGES_PART).forEachRow(this::addChange);
-        mergePart(FAILED_CHILDREN_PART).forEachRow(this::addRow);
+        mergePart(FAILED_CHILDREN_PART).forEachRow(this::addFailedChild);
         if (consequences.hasEffects()) {
             mergePart(CONSEQUENCES_PART).forEachRow(row -> consequences.joinRow(row, worklist, this::addRow));
         }
@@ -213,6 +216,14 @@ public final class WorklistBuilder {
         } else if (worklist.addLateRow(WorklistSection.getCategory(row), WorklistSection.getEffectId(row))) {
             rows.addLine(Json.MAPPER.writeValueAsBytes(row));
         }
+    }
+
+    private void addFailedChild(ObjectNode row) {
+        for (JsonNode event : row.path(EVENTS_MEMBER)) {
+            worklist.addBookingEvent(WorklistSection.getEffectId(row), Json.MAPPER.treeToValue(event, RowEvent.class));
+        }
+        row.remove(EVENTS_MEMBER);
+        addRow(row);
     }
 
     private void addChange(ObjectNode row) {

@@ -1,6 +1,8 @@
 package dev.untaint.server.admin.report;
 
+import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.report.block.ReportRow;
+import dev.untaint.analysis.report.worklist.MissingBookings;
 import dev.untaint.analysis.report.worklist.MissingConsequences;
 import dev.untaint.analysis.report.worklist.Worklist;
 import dev.untaint.control.group.LogGroup;
@@ -8,7 +10,9 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.cache.ConsequenceJoin;
+import dev.untaint.server.admin.cache.WorklistBuilder;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.routing.AdminServices;
 import java.util.List;
@@ -23,28 +27,41 @@ record MissedCommandRows(AdminServices services, RecordSource records) {
         void forEachRecord(int firstEpoch, int lastEpoch, BiConsumer<ShardInfo, StreamRecord> action);
     }
 
-    /** Passes on the descendants of reconcilers that have failed in {@code epoch}. */
-    void forEachFailedChild(int epoch, Consumer<ObjectNode> sink) {
+    /** Passes on the descendants of reconcilers that have failed in {@code epoch}, or that its repair has undone. */
+    void forEachFailedChild(int epoch, int lastEpoch, Consumer<ObjectNode> sink) {
+        // A row is retained before its request expires, so this order omits none.
+        History history = services.local().readGroup(LogGroup::getHistory);
+        Topology topology = services.local().readGroup(LogGroup::getTopology);
+        new MissingBookings(history, topology, listClosures(lastEpoch)).visitRows(0, history.getEndOffset(), row -> {
+            if (row.failure().epoch() == epoch) {
+                sink.accept(convertFailure(topology.getShard(row.shardId()), row.failure())
+                        .set(WorklistBuilder.EVENTS_MEMBER, Json.MAPPER.valueToTree(row.events())));
+            }
+        });
         records.forEachRecord(epoch, epoch, (shard, record) -> {
             if (record instanceof StreamRecord.ReconcilerChildFailed failed) {
-                sink.accept(createRow(
-                                Ids.formatRequestId(failed.requestId()),
-                                shard.service(),
-                                failed.key(),
-                                failed.handler(),
-                                failed.input())
-                        .put("request_id", Ids.formatRequestId(failed.requestId()))
-                        .put("status", ReportRow.Pairing.RECONCILIATION_FAILED)
-                        .put("error", failed.error()));
+                sink.accept(convertFailure(shard, failed));
             }
         });
     }
 
-    /** Passes on the consequences that are missing after the repair of {@code epoch}. */
-    void forEachConsequence(int epoch, int lastEpoch, Consumer<ObjectNode> sink) {
-        List<Closure> closures = services.openHistory().getClosures().stream()
+    private static ObjectNode convertFailure(ShardInfo shard, StreamRecord.ReconcilerChildFailed failed) {
+        String id = Ids.formatRequestId(failed.requestId());
+        return createRow(id, shard.service(), failed.key(), failed.handler(), failed.input())
+                .put("request_id", id)
+                .put("status", ReportRow.Pairing.RECONCILIATION_FAILED)
+                .put("error", failed.error());
+    }
+
+    private List<Closure> listClosures(int lastEpoch) {
+        return services.openHistory().getClosures().stream()
                 .filter(closure -> closure.epoch() <= lastEpoch)
                 .toList();
+    }
+
+    /** Passes on the consequences that are missing after the repair of {@code epoch}. */
+    void forEachConsequence(int epoch, int lastEpoch, Consumer<ObjectNode> sink) {
+        List<Closure> closures = listClosures(lastEpoch);
         new MissingConsequences(
                         services.local().readGroup(LogGroup::getHistory), services.getTopology(), closures, epoch)
                 .visitAll(action -> forEachRefusal(lastEpoch, action), (message, isRestored) -> {

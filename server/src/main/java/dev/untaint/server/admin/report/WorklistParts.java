@@ -100,7 +100,9 @@ final class WorklistParts {
                 getPath(WorklistBuilder.FAILED_CHILDREN_PART),
                 services.routing().asGroupList(context -> {
                     int epoch = getEpoch(context);
-                    return json -> missedCommands.forEachFailedChild(epoch, row -> Json.writeLine(json, row));
+                    int lastEpoch = getLastEpoch(context);
+                    return json ->
+                            missedCommands.forEachFailedChild(epoch, lastEpoch, row -> Json.writeLine(json, row));
                 }));
         routes.get(
                 getPath(WorklistBuilder.CONSEQUENCES_PART), services.routing().asGroupList(context -> {

@@ -21,6 +21,7 @@ public interface Invariant {
             new PairingInvariant(),
             new ReplayInvariant(),
             new CauseInvariant(),
+            new BookingInvariant(),
             new ChangeFeedInvariant(),
             new ContainmentInvariant());
 
