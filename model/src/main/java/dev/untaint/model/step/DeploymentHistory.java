@@ -74,6 +74,11 @@ public final class DeploymentHistory {
                                 + Timestamps.MAX_SKEW_MILLIS;
     }
 
+    /** Returns whether a retirement applies to a call. A service finishes the requests that it has let start. */
+    public static boolean isRefusableCall(String callerService, String calleeService) {
+        return !callerService.equals(calleeService);
+    }
+
     /** Returns the failure of a call or a send to the retired {@code service}. */
     public static StepException createRefusal(String service) {
         return new StepException(Outcome.INVALID_REQUEST, describeRetirement(service));

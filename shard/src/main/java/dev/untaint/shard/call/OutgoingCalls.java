@@ -226,7 +226,9 @@ public final class OutgoingCalls {
         int callBudget = caller.callBudget - caller.callCount;
         limits.checkCall(caller.path, caller.queryHandler, target, (long) limits.maxCallsPerRequest() - callBudget);
         // The callee of a repeated call may have run before the retirement, so a refusal would deny its writes.
-        ShardInfo owner = caller.attempt != null && caller.attempt.resumedRecordCount == caller.transcript.recordCount
+        boolean isRepeated =
+                caller.attempt != null && caller.attempt.resumedRecordCount == caller.transcript.recordCount;
+        ShardInfo owner = isRepeated || !DeploymentHistory.isRefusableCall(context.info.service(), target.service())
                 ? findOwnerEvenIfRetired(context, target.service(), target.key(), target.handler(), target.input())
                 : findOwner(context, target.service(), target.key(), target.handler(), target.input());
         caller.outputSourceCount += target.queryHandler() ? 0 : 1;

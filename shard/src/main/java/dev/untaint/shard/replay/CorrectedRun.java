@@ -331,7 +331,10 @@ final class CorrectedRun extends HandlerRun {
             wasRejected = before.rejected();
         }
         RecordedOutput rejection = wasRejected ? reply : isSame ? null : findRejection(target, startedCount);
-        if (rejection == null && calleeId < 0 && getServiceState(target.service()) == ServiceState.RETIRED) {
+        if (rejection == null
+                && calleeId < 0
+                && DeploymentHistory.isRefusableCall(call.service(), target.service())
+                && getServiceState(target.service()) == ServiceState.RETIRED) {
             rejection = toReply(DeploymentHistory.createRefusal(target.service()));
         }
         TaskItem.PredictedReply predicted = repliesByCallee.get(calleeId);

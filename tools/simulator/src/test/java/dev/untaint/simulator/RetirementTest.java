@@ -2,15 +2,18 @@ package dev.untaint.simulator;
 
 import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FIELD;
+import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
 import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.call;
+import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.MetadataCommand;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
@@ -34,7 +37,6 @@ class RetirementTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the balance of the payee")
     void sentChildCanCallItsOwnService() {
         var payee = new ServiceKey(B.service(), "payee");
         Program transfer = Program.createCommand(B, add(-1), call(Program.createCommand(payee, add(1))));
@@ -46,6 +48,25 @@ class RetirementTest {
 
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(-1));
         assertThat(scenario.readField(payee)).as("the balance of the payee").isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void rerunOfASentChildCanCallItsOwnService() {
+        var payee = new ServiceKey(B.service(), "payee");
+        scenario.runCommand(USER, B, set(5));
+        scenario.runCommand(FORGER, B, set(0));
+        Program transfer = Program.createCommand(
+                B, new Instruction.AtLeast(FIELD, 1, true), add(-1), call(Program.createCommand(payee, add(1))));
+        scenario.runCommand(USER, A, new Instruction.Send(transfer, 3_000));
+        setRetired(true);
+        scenario.runFor(5_000);
+        setRetired(false);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(4));
+        assertThat(scenario.readField(payee)).isEqualTo(new Value.Int(1));
+        scenario.assertPromisesHold();
     }
 
     private Outcome runKeyedCommand(String idempotencyKey) {
