@@ -4,6 +4,7 @@ import static dev.untaint.api.HandlerOption.PUBLIC;
 import static dev.untaint.api.HandlerOption.RESUBMITTABLE;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
@@ -16,13 +17,13 @@ import dev.untaint.api.ValueType;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -82,20 +83,50 @@ class MissedBookingTest {
         }
     }
 
-    @Test
-    @ExpectedFailure(message = "the rows of the second replay")
-    void childOfAReconcilerThatFailsInALaterReplayIsListed() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void childOfAReconcilerThatALaterRepairTakesAwayIsListedUntilItIsRestored(boolean isReplayed)
+            throws InterruptedException {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
             cluster.call("accomplice", BOOK, "sending", 100L);
             forgeRate(cluster, "sending", PAY);
             runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
             assertThat(cluster.call("ada", GET_BALANCE, "sending", null)).isEqualTo(81);
 
-            String id = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("accomplice")));
+            Selector selector = Selector.ofPrincipal("accomplice");
+            String id =
+                    runRepair(cluster, isReplayed ? RepairRequest.replay(selector) : RepairRequest.remove(selector));
 
-            assertThat(listOpenRows(cluster, id))
-                    .as("the rows of the second replay")
-                    .containsExactly("reconciliation_failed book -19");
+            assertThat(listOpenRows(cluster, id)).containsExactly("reconciliation_failed book -19");
+
+            String revertId = runRepair(cluster, RepairRequest.revert(id));
+
+            assertThat(cluster.call("ada", GET_BALANCE, "sending", null)).isEqualTo(81);
+            assertThat(listOpenRows(cluster, id)).isEmpty();
+            assertThat(listOpenRows(cluster, revertId)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void liftNeedsAConfirmationIfAReconcilerHasBookedAForgedPayload(boolean isForged) throws InterruptedException {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("accomplice", SET_RATE, "ada", 1_000_000L);
+            forgeRate(cluster, "ada", PAY);
+            admin.post("/v1/containments", Map.of("principal", "accomplice"));
+            for (String principal : isForged ? List.of("attacker", "accomplice") : List.of("accomplice", "attacker")) {
+                runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal(principal)));
+            }
+
+            if (isForged) {
+                assertThatThrownBy(() -> admin.post("/v1/containments/lift", Map.of("principal", "accomplice")))
+                        .hasMessageContainingAll("on bank/ada", "--allow-forged-bookings");
+                assertThat(admin.get("/v1/containments").path("containments")).hasSize(1);
+            }
+            admin.post("/v1/containments/lift", Map.of("principal", "accomplice", "allow_forged_bookings", isForged));
+
+            assertThat(admin.get("/v1/containments").path("containments")).isEmpty();
         }
     }
 

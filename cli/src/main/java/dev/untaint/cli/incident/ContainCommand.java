@@ -62,6 +62,12 @@ public final class ContainCommand implements Callable<Integer> {
     boolean allowNarrowing;
 
     @Option(
+            names = "--allow-forged-bookings",
+            description =
+                    "Confirms a lift although a reconciler has booked a payload that a later repair has corrected.")
+    boolean allowForgedBookings;
+
+    @Option(
             names = "--max-held",
             paramLabel = "N",
             description = "Refuses to lift or narrow if more than N effects and child requests may be held.")
@@ -108,6 +114,8 @@ public final class ContainCommand implements Callable<Integer> {
         if (!lift) {
             body.put("allow_unknown", allowUnknown);
             body.put("allow_narrowing", allowNarrowing);
+        } else if (allowForgedBookings) {
+            body.put("allow_forged_bookings", true);
         }
         Instant start = Instant.now();
         admin.post(lift ? PATH + "/lift" : PATH, body);

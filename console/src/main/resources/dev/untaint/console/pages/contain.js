@@ -13,6 +13,14 @@ const FIELDS = [
   { name: "from", label: "Compromised since", placeholder: "optional, e.g. 5h ago" },
 ];
 
+/** @type {Field} */
+const FORGED_BOOKINGS_FIELD = {
+  name: "allow_forged_bookings",
+  label: "Also release what follows from those bookings",
+  type: "checkbox",
+  isRequired: true,
+};
+
 /** @type {Column<Api.Containments["containments"][0]>[]} */
 const COLUMNS = [
   PRINCIPAL_COLUMN,
@@ -39,6 +47,8 @@ export function describeHeld({ held_effects: effectCount, held_children: childCo
  * @param {{title: string, confirmLabel: string, describe: (status: Api.Containments) => Content}} texts
  */
 function confirmRelease(path, body, { describe, ...texts }) {
+  /** @type {Field[]} Empty until the server has asked for that confirmation. */
+  let confirmationFields = [];
   openCurrentConfirmation(async (signal) => {
     /** @type {Api.Containments} */
     const status = await getJson("/containments", {}, signal);
@@ -67,9 +77,18 @@ function confirmRelease(path, body, { describe, ...texts }) {
         status.uncounted.length > 0 &&
           ` There is no count for ${status.uncounted.join(", ")}, so any maximum is refused. Wait until they respond, or leave it empty.`,
       ],
-      fields: [boundField],
-      onConfirm: ({ maxHeld }) =>
-        postSequencedChange(path, { ...body, max_held: maxHeld === "" ? null : Number(maxHeld) }, verifyContainment),
+      fields: [boundField, ...confirmationFields],
+      async onConfirm({ maxHeld }) {
+        const confirmations = Object.fromEntries(confirmationFields.map(({ name }) => [name, true]));
+        const request = { ...body, ...confirmations, max_held: maxHeld === "" ? null : Number(maxHeld) };
+        try {
+          await postSequencedChange(path, request, verifyContainment);
+        } catch (error) {
+          if (error instanceof ApiError && error.code === "unconfirmed_forged_bookings")
+            confirmationFields = [FORGED_BOOKINGS_FIELD];
+          throw error;
+        }
+      },
     };
   });
 }

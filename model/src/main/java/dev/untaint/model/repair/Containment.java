@@ -52,9 +52,12 @@ public record Containment(
      * Of a replaced containment, only the search start is known.
      */
     public boolean mayPrecedeLoss(long lossMillis) {
-        return lossMillis > 0
-                && lossMillis
-                        >= (inheritedStartMillis > 0 ? Math.max(fromMillis, inheritedStartMillis) : createdMillis);
+        return lossMillis > 0 && lossMillis >= getEarliestHoldMillis();
+    }
+
+    /** Returns the time from which it, or one that it has replaced, may have been in force. */
+    public long getEarliestHoldMillis() {
+        return inheritedStartMillis > 0 ? Math.max(fromMillis, inheritedStartMillis) : createdMillis;
     }
 
     /** Returns whether the principal sent {@code request}, or its original, at {@code fromMillis} or later. */

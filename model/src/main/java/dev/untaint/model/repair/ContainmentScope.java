@@ -86,9 +86,15 @@ public record ContainmentScope(
      * a containment may have been in force. Its step stays, and still has the forged payload.
      */
     public boolean marksReconciler(Cause cause, List<Closure> closures) {
+        return containments.stream()
+                .anyMatch(entry -> isCorrectedSince(cause, closures, entry.getEarliestHoldMillis()));
+    }
+
+    /** Like {@link #marksReconciler}, for the repairs that have committed at {@code fromMillis} or later. */
+    public static boolean isCorrectedSince(Cause cause, List<Closure> closures, long fromMillis) {
         return closures.stream()
-                .filter(closure -> closure.epoch() > cause.epoch()
-                        && containments.stream().anyMatch(entry -> entry.mayPrecedeLoss(closure.cutoverMillis())))
+                .filter(closure ->
+                        closure.epoch() > cause.epoch() && closure.cutoverMillis() >= Math.max(1, fromMillis))
                 .flatMapToLong(closure ->
                         LongStream.of(cause.requestId(), cause.emitId()).map(closure::findCause))
                 .anyMatch(decision -> decision != Closure.NO_CAUSE && !MemberBatch.isKept(decision));

@@ -31,22 +31,27 @@ public final class ContainmentEndpoints {
             @Nullable Long maxHeld) {}
 
     private record LiftRequest(
-            @Nullable String principal, @Nullable Long maxHeld) {}
+            @Nullable String principal,
+            @Nullable Long maxHeld,
+            @Nullable Boolean allowForgedBookings) {}
 
     private final LocalReplicas local;
     private final Routing routing;
     private final KnownPrincipals principals;
+    private final ForgedBookings forgedBookings;
     private final long retentionMillis;
 
     public ContainmentEndpoints(AdminServices services) {
         local = services.local();
         routing = services.routing();
         principals = new KnownPrincipals(services);
+        forgedBookings = new ForgedBookings(services);
         retentionMillis = services.replicas().getContext().retentionMillis();
     }
 
     public void register(RoutesConfig routes) {
         principals.register(routes);
+        forgedBookings.register(routes);
         routes.get(PATH, routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::respondWithStatus));
         routes.post(PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::containPrincipal));
         routes.post(PATH + "/lift", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::liftContainment));
@@ -88,9 +93,17 @@ public final class ContainmentEndpoints {
         respondWithStatus(context);
     }
 
-    private void liftContainment(Context context) {
+    private void liftContainment(Context context) throws InterruptedException {
         LiftRequest request = Json.readBody(context, LiftRequest.class);
         String principal = requirePrincipal(request.principal);
+        Containment current =
+                local.readPolicy(PolicyControl::getContainmentStatus).findContainment(principal);
+        boolean allowsForgedBookings = Boolean.TRUE.equals(request.allowForgedBookings);
+        if (current != null && !allowsForgedBookings) {
+            forgedBookings.findError(current, retentionMillis).ifPresent(error -> {
+                throw createUnconfirmedError("forged_bookings", error);
+            });
+        }
         ContainmentStatus status = local.readPolicy(PolicyControl::getContainmentStatus);
         boolean isContained = status.findContainment(principal) != null;
         if (isContained) {
@@ -102,6 +115,7 @@ public final class ContainmentEndpoints {
                 "principal " + principal,
                 isContained
                         ? "by all containments together, " + describeHeld(status)
+                                + (allowsForgedBookings ? "; allow_forged_bookings" : "")
                         : "the principal was not contained, so nothing changed",
                 new MetadataCommand.Lift(principal));
         respondWithStatus(context);
@@ -134,7 +148,8 @@ public final class ContainmentEndpoints {
         return new ApiException(
                 HttpStatus.CONFLICT,
                 "unconfirmed_" + kind,
-                reason + "; nothing was changed. To confirm, set allow_" + kind + " (--allow-" + kind + ")");
+                reason + "; nothing was changed. To confirm, set allow_" + kind + " (--allow-" + kind.replace('_', '-')
+                        + ")");
     }
 
     /** The empty principal is that of every anonymous request, and more likely an unset variable than meant. */
