@@ -194,8 +194,16 @@ final class CallRun {
         endStep(callees, trace.steps.size() == source.steps.size(), source.reply);
     }
 
-    /** Returns true if the callee's service is retired. A call with an original is refused only if that was. */
+    /**
+     * Returns true if the callee's service is retired, and is not the caller's. A call with an original is refused only
+     * if that was.
+     */
     private boolean refuseCall(Order order) {
+        if (trace.original == null
+                && caller != null
+                && caller.getKey().service().equals(getKey().service())) {
+            return false;
+        }
         Reply refusal = trace.original == null
                 ? pass.application.findRefusal(Objects.requireNonNull(trace.findTarget()), order)
                 : trace.original.isRefused ? trace.original.reply : null;
