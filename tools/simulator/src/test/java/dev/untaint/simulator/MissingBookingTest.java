@@ -32,7 +32,8 @@ class MissingBookingTest {
     @MethodSource("listSeeds")
     void bookingHasAnOpenRowExactlyWhileItIsMissing(int seed) {
         var scenario = new Scenario();
-        scenario.runCommand(WRITERS.getFirst(), LEDGER, new Instruction.Put(BOOKED_FIELD, new Value.Bytes(new byte[1])));
+        scenario.runCommand(
+                WRITERS.getFirst(), LEDGER, new Instruction.Put(BOOKED_FIELD, new Value.Bytes(new byte[1])));
         scenario.runCommand(WRITERS.getLast(), LEDGER, new Instruction.Put(BOOKED_FIELD, new Value.Int(0)));
         scenario.runCommand(FORGER, B, set(99));
         scenario.runCommand(USER, B, GET, new Instruction.PlusRegister(new Instruction.Emit(EffectType.TRANSFER, 0)));

@@ -11,6 +11,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
@@ -67,6 +68,20 @@ class RetirementTest {
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(4));
         assertThat(scenario.readField(payee)).isEqualTo(new Value.Int(1));
         scenario.assertPromisesHold();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the balance of the payee")
+    void sentChildCanSendToItsOwnService() {
+        var payee = new ServiceKey(B.service(), "payee");
+        var credit = new Instruction.Send(Program.createCommand(payee, add(1)), 0);
+        scenario.runCommand(USER, A, add(-1), new Instruction.Send(Program.createCommand(B, credit), 3_000));
+
+        setRetired(true);
+        scenario.runFor(5_000);
+        setRetired(false);
+
+        assertThat(scenario.readField(payee)).as("the balance of the payee").isEqualTo(new Value.Int(1));
     }
 
     private Outcome runKeyedCommand(String idempotencyKey) {
