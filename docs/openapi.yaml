@@ -95,10 +95,11 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     post:
       tags: [State]
-      description: Sets the fields of up to 16 MiB of lines. After an error, some may be set. The call can be repeated.
+      description: Sets the fields of up to 16 MiB of lines. After an error, some may be set. Repeat the call with the same `import_id`.
       parameters:
         - {name: service, in: path, required: true, schema: {type: string}}
         - {name: first_line, in: query, schema: {type: integer}, description: The number of the first line in errors.}
+        - {name: import_id, in: query, schema: {type: string}, description: 'Up to 64 letters, digits, `-` and `_`. For 24 hours, calls with the same id and `first_line` set equal fields of a key only once.'}
       requestBody:
         required: true
         content:
@@ -2148,6 +2149,7 @@ components:
       properties:
         principal: {type: string}
         max_held: {type: integer}
+        allow_forged_bookings: {type: boolean}
 
     ContainmentRequest:
       $ref: '#/components/schemas/LiftRequest'

@@ -20,6 +20,22 @@ Tickets are in memory, end with the session, and expire after 30 s without use.
 
 **Cost.** One more round trip to each shard per batch, and one read of the sequence. If two calls set one key at once, the earlier can get 503.
 
-**Open.** A resumed import, or a batch that is repeated after a failure, sets its keys again, over what clients have written since the first attempt.
+## A resumed import
 
-**Tests.** `ImportTicketsTest`, and `AdminGateTest.importOutdatesOnlyImportsThatCouldRevertIt`.
+**Symptom.** A batch failed at its last line. Clients added 5 to each of the 200 keys that it had set, and the resumed import set all of them back.
+
+**Fix.** An import has an id, and each of its commands an idempotency key: that id, the batch's first line, and a digest of the key's fields. So the journal of keyed commands makes it run once, across restarts and splits.
+A deliberate second import has another id, which answers the objection above. The command refuses an id that is older than 23 hours, since the keys last for 24.
+
+| rejected | why |
+|---|---|
+| Skip a field whose version is newer than the first attempt | It would also skip one that the import had not reached, and a deleted field has no version. |
+| Refuse to change a field that exists | The import would read, and so be tainted. A deleted field would return. |
+| Find the id in the audit log | A first attempt that never got there would take the id of an earlier import, and skip its keys. |
+
+**Cost.** An import takes about 1.6 times as long: 100,000 new keys took 7.1, 5.8, 7.0 and 8.3 s with an id, and 3.9, 3.6, 5.0 and 4.9 s without, alternately on four shared cores.
+Each key adds about 100 bytes to the log, and about 200 to its store for 24 hours.
+
+**What remains.** A caller of the API without `import_id` makes a new import with each attempt. If a correction moves the end of the failed batch across two lines of one key, that key is set again.
+
+**Tests.** `ImportTicketsTest`, `AdminGateTest.importOutdatesOnlyImportsThatCouldRevertIt`, and `StateCommandTest.resumedImportSetsOnlyTheKeysThatItsFirstAttemptHasNot`.

@@ -10,8 +10,13 @@
 A failed descendant writes `ReconcilerChildFailed` with its last step, which is a `reconciliation_failed` row. A replay stops such a request instead of rerunning it, since a person may have booked its amount.
 The row has the child's id. The effect's would need a field in every descendant, and would not say which of several bookings has failed.
 
-**What remains.** A descendant that a later repair removes, or that fails only in a later replay, is in that repair's `undone` or `responses`, but has no row.
+**A later repair.** A descendant that a later repair removed, or that failed only in a later replay, had no row. Now `MissingBookings` derives each request's state in each epoch from its steps, its revisions and the closures.
+It has a row wherever it loses its booking, and an event wherever it regains it, which closes the row or reopens a signed one. A record at the sweep was rejected: shards get fields from a feed, and no requests.
+A request that a selector matches, that is no longer sent, or whose sender is removed too has no row, since a person would book twice. A group retains an open row before its request expires.
 
-**Cost.** A new record. The tracer reads one more record for each step that updates a field with a lost operation.
+**What remains.** The row of a restored request ends with that request's records, also if it had reopened.
 
-**Tests.** `MissedBookingTest.removalOfAnOperationKeepsALaterReconciler` and `failedChildOfAReconcilerIsListed`.
+**Cost.** A new record. The tracer reads one more record for each step that updates a field with a lost operation. From a cluster's second repair on, a worklist and the expiry read all reconcilers' steps.
+
+**Tests.** `MissedBookingTest.removalOfAnOperationKeepsALaterReconciler`, `failedChildOfAReconcilerIsListed` and `childOfAReconcilerThatALaterRepairTakesAwayIsListedUntilItIsRestored`.
+`BookingInvariant` checks random runs, but 60 seeds missed a planted bug: their reconcilers' children only add. The seeds of `MissingBookingTest` catch it.

@@ -5,8 +5,12 @@
 **Cause.** The ingress refused the command before the owner had read its journal. `OutgoingCalls.findOwner` refuses each new call to a retired service, also from a request that this service has let start.
 
 **Fix.** Partly. A keyed command goes to its owner. It gets its stored response, 500 if it may have run without ending, and else 400.
-Still open: the child's call is refused. To allow it, the live call, the rerun and the oracle must change together, and a rerun must know which rule held at its time. That was not attempted.
+A retirement no longer applies to a call from the service itself, live, in a rerun and in the oracle. A call that an earlier release has refused has that in its caller's record, and stays refused.
+A rerun's new call gets the new rule whatever its time: the old one would only leave the request half done.
 
-**Test.** `RetirementTest.repeatedCommandGetsItsResponse`, and the expected failure `sentChildCanCallItsOwnService`.
+Still open: the child's `send` to its service is refused, and so is a call that returns to it through another service. Accepting sends would keep a recurring job running for ever.
+Listing the child as interrupted needs its failure's message at the sender, which a repeated delivery does not get.
+
+**Test.** `RetirementTest.repeatedCommandGetsItsResponse`, `sentChildCanCallItsOwnService` and `rerunOfASentChildCanCallItsOwnService`, and the expected failure `sentChildCanSendToItsOwnService`.
 
 **Cost.** While a retired service's shard has no owner, a keyed command gets the error of an outage instead of 400.
