@@ -29,7 +29,7 @@ public record EngineRun(
         List<Integer> recomputedEpochs,
         @Since(13) List<Successor> successors) {
 
-    /** An engine whose revisions have the run id {@code id}. Any others that {@code shardIds} have appended are void. */
+    /** An engine whose revisions have the run id {@code id}. All others of {@code shardIds} are void. */
     public record Successor(Stamp id, List<Integer> shardIds) {}
     /** Creates a run that has computed no lost repair. */
     public EngineRun(

@@ -322,8 +322,8 @@ public sealed interface ControlMessage extends Message {
 
     /**
      * Batch {@code index}, from 0, that the sender's replay engine has for the receiver's. A {@link MembersAck}
-     * acknowledges it, or the {@code receivedCount} of a batch in the other direction. In both, {@code runId} is the later
-     * of the two engines' ids.
+     * acknowledges it, or the {@code receivedCount} of a batch in the other direction. In both, {@code runId} is the
+     * later of the two engines' ids.
      */
     @Tag(39)
     record ReplayBatch(Stamp runId, long index, long round, int decisionSequence, byte[] content, long receivedCount)
