@@ -45,6 +45,8 @@ public record RepairTimeline(long repairId, List<Phase> phases) {
         /** The tracer or the replay engine is idle. */
         TRACED("dirty fields"),
         STAGED("feed bytes"),
+        /** The shard's response has shown whether it is slow, and a slow one has reached its early fence. */
+        PROBED(""),
         /** The group reports the round as settled: its members are saved, and it waits for no shard. */
         SETTLED("dirty fields"),
         PREPARED(""),

@@ -133,6 +133,9 @@ final class TimelineRecorder {
         if (directive.engine() != null) {
             phase.recordStep(Step.EXECUTED, session, !run.awaitsShard(session), 0);
         }
+        if (directive.phase() == RunPhase.STAGE) {
+            phase.recordStep(Step.PROBED, session, run.isRoundStarted() && run.isProbed(session), 0);
+        }
         ShardFeed feed = session.getFeed();
         if (run.isStaging() && directive.phase() != RunPhase.TRACE_AND_STAGE && feed != null) {
             phase.recordStep(Step.STAGED, session, session.hasWholeFeed(), feed.getByteCount());

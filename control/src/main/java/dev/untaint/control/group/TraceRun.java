@@ -405,9 +405,12 @@ abstract class TraceRun {
     }
 
     /** An attempt must not wait for a shard that has failed or is paused, so each staging round probes them. */
+    boolean isProbed(ShardSession session) {
+        return directive.attempt() != null || session.probeSince(roundStartMillis);
+    }
+
     private boolean isStaged(ShardSession session, boolean mustEvaluate) {
-        boolean isResponsive = directive.attempt() != null || session.probeSince(roundStartMillis);
-        return isResponsive && (session.hasWholeFeed() || (!mustEvaluate && getsFeedAfterCommit(session)));
+        return isProbed(session) && (session.hasWholeFeed() || (!mustEvaluate && getsFeedAfterCommit(session)));
     }
 
     /** That requires that the shard evaluates no compensation, which could fail. */
