@@ -66,6 +66,11 @@ final class ReplayControl {
         decision = run.decision();
     }
 
+    /** Returns whether a group still waits for its shards to make the round's cut. */
+    boolean awaitsCut(List<RunReport> reports) {
+        return streamEngineReports(reports).anyMatch(report -> report.cutTimestamp() != cutTimestamp);
+    }
+
     long getCutTimestamp() {
         return cutTimestamp;
     }

@@ -103,6 +103,10 @@ final class RunControl {
     private long convergenceMillis;
     /** The last time at which a group was computing. */
     private long computingMillis;
+    /** When all groups had their cut, or else when the round started. */
+    private long cutMillis;
+    /** The length of the last staging round, or 0 if that says nothing about the shards. */
+    private long stagingMillis;
 
     /** When {@link #countWork} has last changed, and its value since then. */
     private long workMillis;
@@ -312,6 +316,7 @@ final class RunControl {
     void advance(boolean applying, long nowMillis, Supplier<Stamp> createStamp) {
         long elapsedMillis = nowMillis - roundStartMillis;
         computingMillis = streamReports().anyMatch(RunReport::computing) ? nowMillis : computingMillis;
+        cutMillis = replay != null && replay.awaitsCut(streamReports().toList()) ? nowMillis : cutMillis;
         long work = countWork();
         workMillis = work != lastWork ? nowMillis : workMillis;
         lastWork = work;
@@ -388,20 +393,20 @@ final class RunControl {
         boolean isShorter = elapsedMillis < previousRoundMillis / 4 * 3;
         boolean isShort = elapsedMillis <= (isShorter ? SHORT_ROUND_MILLIS : ACCEPTABLE_ROUND_MILLIS);
         boolean mayGetShorter = true;
-        if (replay != null && !isRoundDisturbed()) {
+        boolean isDisturbed = replay != null && isRoundDisturbed();
+        if (replay != null && !isDisturbed) {
             mayGetShorter = replay.convergence.tryConverge(elapsedMillis, !isShort && !isShorter);
         } else if (previousRoundMillis != Long.MAX_VALUE) {
             convergenceMillis += elapsedMillis;
-            long minMillis = Math.min(elapsedMillis, previousRoundMillis);
-            // Two long rounds show that some shard is always slow. Only computing gets shorter with further rounds.
-            if (replay == null
-                    && minMillis > ACCEPTABLE_ROUND_MILLIS
-                    && computingMillis - roundStartMillis <= elapsedMillis / 2) {
-                mayGetShorter = false;
-                adaptTimeouts(minMillis);
-            }
+        }
+        // Two long rounds show that some shard is always slow. Only computing gets shorter with further rounds.
+        long minMillis = isDisturbed ? 0 : Math.min(elapsedMillis, stagingMillis);
+        if (minMillis > ACCEPTABLE_ROUND_MILLIS && computingMillis - cutMillis <= elapsedMillis / 2) {
+            mayGetShorter = false;
+            adaptTimeouts(minMillis);
         }
         previousRoundMillis = elapsedMillis;
+        stagingMillis = isDisturbed ? 0 : elapsedMillis;
         if ((isShort || !mayGetShorter || convergenceMillis >= MAX_CONVERGENCE_MILLIS)
                 && (replay == null || replay.convergence.permitsFence(elapsedMillis, nowMillis))) {
             if (replay != null && !mayGetShorter) {
@@ -509,6 +514,7 @@ final class RunControl {
         hasAwaitedDeployment = false;
         hasAwaitedRecovery = false;
         roundStartMillis = nowMillis;
+        cutMillis = nowMillis;
         if (replay != null && nextAttempt == null) {
             replay.moveCut(clusterMillis.getAsLong(), streamReports().toList());
         }

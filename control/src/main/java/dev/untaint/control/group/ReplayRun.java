@@ -253,10 +253,19 @@ final class ReplayRun extends TraceRun {
             return !session.isDrained(Objects.requireNonNull(getDirective().attempt()));
         }
         return isRoundStarted()
-                ? !session.hasCut(getEngineDirective().cutTimestamp())
+                ? !hasCut(session)
                         || !driver.revisions.isDurable(session.getId())
                         || driver.executors.hasSentTasks(session.getId())
                 : !isReadyForRound(session);
+    }
+
+    /**
+     * A fenced round raises the cut to the cutover's timestamp. That needs no response: a shard runs no step before the
+     * directive that lifts its fence, which has the cut or the commit.
+     */
+    private boolean hasCut(ShardSession session) {
+        return getDirective().attempt() != null
+                || session.hasCut(getEngineDirective().cutTimestamp());
     }
 
     @Override
@@ -273,9 +282,7 @@ final class ReplayRun extends TraceRun {
                     decision,
                     getEngineDirective().engines()));
         } else {
-            // A fenced round raises the cut to the cutover's timestamp, which all shards must observe before the
-            // commit.
-            boolean takesCut = isRoundStarted() && sessions.stream().allMatch(session -> session.hasCut(cutTimestamp));
+            boolean takesCut = isRoundStarted() && sessions.stream().allMatch(this::hasCut);
             driver.setWindow(new ReplayDriver.Window(
                     window.round(),
                     window.endOffset(),

@@ -10,6 +10,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.stream.ShardOptions;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The shard of {@code B} is slow or paused during a removal, which must not hold the commands of {@code A}. */
+/** The shard of {@code B} is slow or paused. A removal must not hold the commands of {@code A} for that. */
 class SlowShardFenceTest {
     private static final long MAX_FENCED_MILLIS = 100;
 
@@ -64,19 +65,29 @@ class SlowShardFenceTest {
                 new ClusterOptions(1, 2, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
         oneGroup.runCommand(FORGER, A, set(999));
         delayMessages(oneGroup, receiver -> receiver < NodeIds.MAX_SHARDS, 400);
-        Set<Long> rounds = new HashSet<>();
-        oneGroup.getCluster().getNetwork().addFilter(envelope -> {
-            if (envelope.message() instanceof ControlMessage.GroupDirective directive) {
-                directive.runs().forEach(run -> rounds.add(run.round()));
-            }
-            return envelope;
-        });
+        Set<Long> rounds = recordRounds(oneGroup);
 
         oneGroup.startRepair();
         oneGroup.waitForDone();
 
         assertThat(rounds).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
         oneGroup.assertPromisesHold();
+    }
+
+    /** The drain and the fence each need a response of the slow shard, and the cutover's timestamp none. */
+    @ParameterizedTest
+    @ValueSource(longs = {300, 700})
+    void replayNeedsTwoStagingRoundsAndTwoResponsesOfASlowShard(long delayMillis) {
+        scenario.runCommand(FORGER, A, set(999));
+        measureHolds();
+        delayMessagesToSlowShard(delayMillis);
+        Set<Long> rounds = recordRounds(scenario);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(rounds).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L);
+        assertThat(fencedMillis).isBetween(1L, 2 * delayMillis + MAX_FENCED_MILLIS);
+        scenario.assertPromisesHold();
     }
 
     @Test
@@ -130,11 +141,26 @@ class SlowShardFenceTest {
     private void forgeValues() {
         scenario.runCommand(FORGER, A, set(999));
         scenario.runCommand(FORGER, B, set(999));
+        measureHolds();
+    }
+
+    private static Set<Long> recordRounds(Scenario scenario) {
+        Set<Long> rounds = new HashSet<>();
+        scenario.getCluster().getNetwork().addFilter(envelope -> {
+            if (envelope.message() instanceof ControlMessage.GroupDirective directive) {
+                directive.runs().forEach(run -> rounds.add(run.round()));
+            }
+            return envelope;
+        });
+        return rounds;
+    }
+
+    private void measureHolds() {
         int fastShardId = scenario.getShard(A).getInfo().id();
         scenario.getCluster().getNetwork().addFilter(envelope -> {
             if (envelope.receiver() == fastShardId && envelope.message() instanceof StreamMessage.ShardDirective next) {
                 fencedMillis += fenceStartMillis < 0 ? 0 : events.getMillis() - fenceStartMillis;
-                fenceStartMillis = next.fence() == null ? -1 : events.getMillis();
+                fenceStartMillis = next.fence() == null && next.replay().drain() == null ? -1 : events.getMillis();
             }
             return envelope;
         });
