@@ -29,6 +29,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Chains without a message per link](chains.md)
 - [The sweep after `done`](sweep-after-done.md)
 - [The fence and slow shards](slow-shard-fence.md)
+- [Holds behind reconcilers and slow shards](reconcilers-and-slow-shards.md)
 
 ## Replay
 
