@@ -51,6 +51,7 @@ final class RequestLoader {
     private final TraceContext markedContext;
     private final MarkedSearch markedSearch;
     private final RecordReader records;
+    private final TailFilter tail;
     private final boolean marks;
     private final LongLinkedOpenHashSet changedIds = new LongLinkedOpenHashSet();
     private final List<EngineMessage.FindCaller> callerSearches = new ArrayList<>();
@@ -72,6 +73,7 @@ final class RequestLoader {
         retention = new RetentionCheck(job);
         markedSearch = new MarkedSearch(markedContext, retention, job.earlierClosures());
         records = new RecordReader(context);
+        tail = new TailFilter(context, requests, partitions, step -> marks && markedSearch.mayMark(step));
         consequences = new ConsequenceLoader(context);
     }
 
@@ -174,7 +176,16 @@ final class RequestLoader {
         LongArrayList offsets = new LongArrayList();
         records.reader.findRecords(context.endOffset, toOffset, maxRecords + 1, offsets);
         context.endOffset = offsets.size() > maxRecords ? offsets.popLong() : toOffset;
-        offsets.forEach((long offset) -> scanRecord(offset, broadcast));
+        tail.readPage(offsets);
+        int knownCount = requests.getKnownCount();
+        for (int index = 0; index < offsets.size(); index++) {
+            Partition partition = tail.findPartition(index);
+            if (tail.needsScan(index) || requests.getKnownCount() != knownCount) {
+                scanRecord(offsets.getLong(index), broadcast);
+            } else if (partition != null) {
+                partition.tailOffsets.add(offsets.getLong(index));
+            }
+        }
         records.reader.clearCache();
         records.clearLargeRecords();
         markedSearch.addMembers();

@@ -73,6 +73,11 @@ public final class RequestTable {
         return statuses.containsKey(requestId);
     }
 
+    /** Returns the number of the requests that are {@link #isKnown known}. */
+    public int getKnownCount() {
+        return statuses.size();
+    }
+
     /** Returns whether the sender of a child request must bind it, even if its send is unchanged. */
     public boolean needsSender(long requestId) {
         Status status = statuses.get(requestId);

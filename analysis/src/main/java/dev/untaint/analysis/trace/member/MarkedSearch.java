@@ -174,7 +174,7 @@ public final class MarkedSearch {
             mark(step.getRequestId(), RequestInfo.RECONCILER_PRINCIPAL, offset);
         }
         // Children have their sender's principal.
-        if (context.job.frozen() || !hasSelectedPrincipal(step)) {
+        if (!mayMark(step)) {
             return false;
         }
         RequestInfo request = step.decodeRequest();
@@ -239,6 +239,11 @@ public final class MarkedSearch {
         if (count > 0 && pinnedWriteOffsets.add(offset)) {
             pinnedWriteCount += count;
         }
+    }
+
+    /** Returns false if {@link #checkStep} would ignore {@code step}, unless that has a cause. Any thread may call it. */
+    public boolean mayMark(RecordView step) {
+        return !context.job.frozen() && hasSelectedPrincipal(step);
     }
 
     private boolean hasSelectedPrincipal(RecordView step) {
