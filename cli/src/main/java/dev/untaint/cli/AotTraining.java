@@ -74,8 +74,10 @@ final class AotTraining {
             Main.createCommandLine().execute("repair", "plan", directoryOption, "--principal=attacker");
             runUnderTraffic(client, () -> Main.createCommandLine().execute("repair", "apply", directoryOption, "1"));
             Main.createCommandLine().execute("repair", "report", directoryOption, "1");
-            client.callWithJson("forger", "s1", "rates", "command", FORGED_SCRIPT).requireSuccess();
-            client.callWithJson("user", "s0", "replayed", "command", REPLAYED_SCRIPT).requireSuccess();
+            client.callWithJson("forger", "s1", "rates", "command", FORGED_SCRIPT)
+                    .requireSuccess();
+            client.callWithJson("user", "s0", "replayed", "command", REPLAYED_SCRIPT)
+                    .requireSuccess();
             Main.createCommandLine().execute("repair", "plan", directoryOption, "--principal=forger", "--replay");
             runUnderTraffic(client, () -> Main.createCommandLine().execute("repair", "apply", directoryOption, "2"));
         }

@@ -14,6 +14,11 @@ record Digest(long high, long low) {
         return new Digest(hash.getLong(), hash.getLong() | 1);
     }
 
+    /** Different pairs have different digests. */
+    static Digest ofPair(long id, int number) {
+        return new Digest(id, 2L * number + 1);
+    }
+
     static Digest ofId(long id) {
         return new Digest(id, 1);
     }

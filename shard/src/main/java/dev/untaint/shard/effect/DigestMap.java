@@ -58,7 +58,7 @@ final class DigestMap {
     }
 
     private int findSlot(long high, long low) {
-        int slot = SLOT_LONGS * ((int) HashCommon.murmurHash3(high) & (slotCount - 1));
+        int slot = SLOT_LONGS * ((int) HashCommon.murmurHash3(high + HashCommon.mix(low)) & (slotCount - 1));
         while (slots.get(slot + 1) != 0 && (slots.get(slot) != high || slots.get(slot + 1) != low)) {
             slot = (slot + SLOT_LONGS) % slots.capacity();
         }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches the emits of one key with its effects of the same type and delay, each time in order: by request and
@@ -26,18 +27,42 @@ final class EffectMatcher {
             .thenComparing(candidate -> candidate.emit().callId())
             .thenComparingLong(candidate -> candidate.emit().index());
 
+    private static final byte[] NO_PAYLOAD = new byte[0];
+
     private enum Stage {
         REQUEST_AND_PAYLOAD,
         PAYLOAD,
-        REQUEST;
+        REQUEST
+    }
 
-        Digest createKey(EffectPairing.Kind kind, long requestId, byte[] payload) {
-            return Digest.compute(writer -> {
-                writer.writeString(kind.type());
-                writer.writeSigned(kind.delayMillis());
-                writer.writeFixedLong(this == PAYLOAD ? 0 : requestId);
-                writer.writeRaw(payload, 0, this == REQUEST ? 0 : payload.length);
-            });
+    /** What the stages compare, of each element of one list. Equal kinds and equal contents have equal numbers. */
+    private final class Keys {
+        final LongBuffer requestIds;
+        final IntBuffer kindNumbers;
+        final IntBuffer contentNumbers;
+        private EffectPairing.@Nullable Kind lastKind;
+        private int lastKindNumber;
+
+        Keys(int count) {
+            requestIds = scratch.allocateLongs(count);
+            kindNumbers = scratch.allocateInts(count);
+            contentNumbers = scratch.allocateInts(count);
+        }
+
+        void add(EffectPairing.Kind kind, long requestId, byte[] payload) {
+            if (!kind.equals(lastKind)) {
+                lastKind = kind;
+                lastKindNumber = assignNumber(kind, NO_PAYLOAD);
+            }
+            requestIds.put(requestId);
+            kindNumbers.put(lastKindNumber);
+            contentNumbers.put(assignNumber(kind, payload));
+        }
+
+        Digest createKey(Stage stage, int index) {
+            return Digest.ofPair(
+                    stage == Stage.PAYLOAD ? 0 : requestIds.get(index),
+                    (stage == Stage.REQUEST ? kindNumbers : contentNumbers).get(index));
         }
     }
 
@@ -59,6 +84,10 @@ final class EffectMatcher {
     /** By emit: the ordinal of the stage that has paired it plus 1, or 0. */
     private final IntBuffer emitStages;
 
+    /** By the digest of a kind and a payload, from 1. */
+    private final DigestMap numbers;
+
+    private int numberCount;
     private int pairCount;
 
     /** Matches the present elements of the lists. */
@@ -76,11 +105,40 @@ final class EffectMatcher {
         emitOrder = sortEmits(scratch, emits);
         partners = scratch.allocateInts(effects.size());
         emitStages = scratch.allocateInts(emits.size());
+        numbers = new DigestMap(scratch);
+        if (!effects.isEmpty() && !emits.isEmpty()) {
+            matchStages();
+        }
+    }
+
+    private void matchStages() {
+        var effectKeys = new Keys(effects.size());
+        effects.forEach(
+                candidate -> effectKeys.add(candidate.kind, candidate.effect.requestId(), candidate.effect.payload()));
+        var emitKeys = new Keys(emits.size());
+        emits.forEach(candidate -> emitKeys.add(
+                candidate.kind(),
+                candidate.emit().request().id(),
+                candidate.emit().payload()));
         for (Stage stage : Stage.values()) {
             if (pairCount < Math.min(effects.size(), emits.size())) {
-                matchStage(stage);
+                matchStage(stage, effectKeys, emitKeys);
             }
         }
+    }
+
+    private int assignNumber(EffectPairing.Kind kind, byte[] payload) {
+        Digest digest = Digest.compute(writer -> {
+            writer.writeString(kind.type());
+            writer.writeSigned(kind.delayMillis());
+            writer.writeRaw(payload, 0, payload.length);
+        });
+        int number = (int) numbers.get(digest);
+        if (number == 0) {
+            number = ++numberCount;
+            numbers.put(digest, number);
+        }
+        return number;
     }
 
     /**
@@ -130,29 +188,27 @@ final class EffectMatcher {
         return emitStages.get(emitIndex) == Stage.REQUEST_AND_PAYLOAD.ordinal() + 1;
     }
 
-    private void matchStage(Stage stage) {
+    private void matchStage(Stage stage, Keys effectKeys, Keys emitKeys) {
         var queues = new DigestQueues(scratch, emits.size());
-        forEachUnpairedEmit((candidate, index) -> queues.add(
-                stage.createKey(
-                        candidate.kind(),
-                        candidate.emit().request().id(),
-                        candidate.emit().payload()),
-                index));
-        matchEffects(stage, queues, true);
+        for (int position = 0; position < emitOrder.capacity(); position++) {
+            int index = emitOrder.get(position);
+            if (emitStages.get(index) == 0) {
+                queues.add(emitKeys.createKey(stage, index), index);
+            }
+        }
+        matchEffects(stage, effectKeys, queues, true);
         if (stage == Stage.REQUEST_AND_PAYLOAD) {
-            matchEffects(stage, queues, false);
+            matchEffects(stage, effectKeys, queues, false);
         }
     }
 
-    private void matchEffects(Stage stage, DigestQueues queues, boolean areAttempted) {
+    private void matchEffects(Stage stage, Keys effectKeys, DigestQueues queues, boolean areAttempted) {
         for (int position = 0; position < effectOrder.capacity(); position++) {
             int index = effectOrder.get(position);
             if (partners.get(index) != 0 || (attemptFlags.get(index) == 1) != areAttempted) {
                 continue;
             }
-            EffectCandidate candidate = effects.get(index);
-            int emitIndex = queues.takeFirst(
-                    stage.createKey(candidate.kind, candidate.effect.requestId(), candidate.effect.payload()));
+            int emitIndex = queues.takeFirst(effectKeys.createKey(stage, index));
             if (emitIndex != DigestQueues.NONE) {
                 partners.put(index, emitIndex + 1);
                 emitStages.put(emitIndex, stage.ordinal() + 1);
