@@ -3,6 +3,8 @@ package dev.untaint.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,13 +19,7 @@ class SerialHeapLimiterTest {
         private Workload() {}
 
         public static void main(String[] arguments) {
-            Thread.ofPlatform().daemon().start(() -> {
-                try {
-                    SerialHeapLimiter.run();
-                } catch (InterruptedException e) {
-                    throw new IllegalStateException(e);
-                }
-            });
+            startLimiter();
             List<byte[]> live = new ArrayList<>(Collections.nCopies(1_000, new byte[0]));
             long maxBytes = 0;
             for (int index = 0; index < 20_000; index++) {
@@ -38,8 +34,49 @@ class SerialHeapLimiterTest {
         }
     }
 
+    /** Keeps 40 MB of small objects alive, as running calls are, and prints the eden space in MiB once it has grown. */
+    static final class ShortLivedWorkload {
+        private ShortLivedWorkload() {}
+
+        public static void main(String[] arguments) {
+            startLimiter();
+            MemoryPoolMXBean eden = ManagementFactory.getMemoryPoolMXBeans().stream()
+                    .filter(pool -> pool.getName().equals("Eden Space"))
+                    .findFirst()
+                    .orElseThrow();
+            List<byte[]> live = new ArrayList<>(Collections.nCopies(400_000, new byte[0]));
+            // It allocates 400 MB, which is below the limit for a full collection.
+            for (int index = 0; index < 10 * live.size(); index++) {
+                live.set(index % live.size(), new byte[80]);
+                if (index % 2_000 == 0) {
+                    LockSupport.parkNanos(500_000);
+                }
+            }
+            System.out.println(eden.getUsage().getCommitted() >> 20);
+        }
+    }
+
+    private static void startLimiter() {
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                SerialHeapLimiter.run();
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+        });
+    }
+
     @Test
     void keepsTheHeapProportionalToLiveData() throws IOException {
+        assertThat(runWorkload(Workload.class)).isBetween(100L, 1_024L);
+    }
+
+    @Test
+    void growsAYoungGenerationThatIsCollectedOften() throws IOException {
+        assertThat(runWorkload(ShortLivedWorkload.class)).isGreaterThan(14L);
+    }
+
+    private static long runWorkload(Class<?> workload) throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+UseSerialGC",
@@ -47,9 +84,9 @@ class SerialHeapLimiterTest {
                         "-Xmx4g",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Workload.class.getName())
+                        workload.getName())
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertThat(Long.parseLong(output.strip())).isBetween(100L, 1_024L);
+        return Long.parseLong(output.strip());
     }
 }

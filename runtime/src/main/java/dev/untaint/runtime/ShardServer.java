@@ -45,8 +45,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One running process of a service: the {@link ShardHost} with its handlers, stores, transport and HTTP ingress, on
- * one event loop. Thread-safe. A crash loses nothing, because the store only caches the log.
+ * One running process of a service: the {@link ShardHost} with its handlers, stores and transport on one event loop,
+ * and its HTTP connections on another. Thread-safe. A crash loses nothing, because the store only caches the log.
  */
 public final class ShardServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardServer.class);
@@ -64,6 +64,7 @@ public final class ShardServer implements AutoCloseable {
     }
 
     private final NodeHost host;
+    private final NodeEventLoop httpLoop = new NodeEventLoop("http");
     private final MemberRegistration registration;
     private final ShardAdapter adapter;
     private final StoreDirectory stores;
@@ -159,6 +160,7 @@ public final class ShardServer implements AutoCloseable {
         if (httpServer != null) {
             httpServer.close();
         }
+        httpLoop.close();
         stopped = true;
         callCancellations.forEach(Runnable::run);
         host.close();
@@ -170,13 +172,13 @@ public final class ShardServer implements AutoCloseable {
         if (http != null) {
             http.stopAccepting();
         }
-        waitWhile(adapter::hasRunningCalls, FORWARDING_TIMEOUT);
+        waitWhile(() -> host.getLoop().call(adapter::hasRunningCalls), FORWARDING_TIMEOUT);
         waitWhile(() -> http != null && http.hasActiveClients(), CLIENT_TIMEOUT);
     }
 
-    private void waitWhile(BooleanSupplier condition, Duration timeout) {
+    private static void waitWhile(BooleanSupplier condition, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (host.getLoop().call(condition::getAsBoolean) && System.nanoTime() < deadlineNanos) {
+        while (condition.getAsBoolean() && System.nanoTime() < deadlineNanos) {
             LockSupport.parkNanos(FORWARDING_POLL_INTERVAL.toNanos());
         }
     }
@@ -223,11 +225,11 @@ public final class ShardServer implements AutoCloseable {
         }
         HttpLimits httpLimits = HttpLimits.create(settings.maxKeyBytes(), settings.maxRequestBodyBytes());
         httpServer = new HttpServer(
-                loop,
+                httpLoop,
                 new InetSocketAddress(
                         settings.getBindHost(node), node.getBaseUrl().getPort()),
                 httpLimits,
-                IngressGuard.protect(new Ingress(adapter), service, host::getClusterFile, loop),
+                IngressGuard.protect(new Ingress(adapter, httpLoop, loop), service, host::getClusterFile, httpLoop),
                 ClusterTls.find(cluster)
                         .map(tls -> tls.createNodeContext(node.name(), Authority.GATEWAY))
                         .orElse(null));

@@ -204,10 +204,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 } else if (first.equals(receiving)) {
                     first.sendContinue();
                     break;
-                } else if (!first.isCall() || server.getTurnLimiter().tryStart(advanceTask)) {
-                    first.start();
                 } else {
-                    break;
+                    first.start();
                 }
             }
         } finally {
@@ -239,7 +237,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     .addListener(_ -> reservation.release())
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         }
-        if (!flushRequested) {
+        if (exchanges.isEmpty()) {
+            flush();
+        } else if (!flushRequested) {
             flushRequested = true;
             server.getLoop().executeAtEndOfTurn(flushTask);
         }

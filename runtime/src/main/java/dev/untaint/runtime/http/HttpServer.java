@@ -17,7 +17,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An HTTP/1.1 server on a node's event loop, with keep-alive, pipelining and the bounds of {@link HttpLimits}.
+ * An HTTP/1.1 server on an event loop, with keep-alive, pipelining and the bounds of {@link HttpLimits}.
  *
  * <p>Its state is confined to the loop. The constructor and {@link #close} are for other threads.
  */
@@ -39,7 +39,6 @@ public final class HttpServer implements AutoCloseable {
 
     private final BufferBudget requestBudget;
     private final BufferBudget responseBudget;
-    private final TurnLimiter turnLimiter;
     private final Channel listener;
     private final Future<?> ticker;
     private volatile boolean stopping;
@@ -62,7 +61,6 @@ public final class HttpServer implements AutoCloseable {
         this.handler = handler;
         this.requestBudget = new BufferBudget(limits.maxTotalBodyBytes());
         this.responseBudget = new BufferBudget(limits.maxTotalResponseBytes());
-        this.turnLimiter = new TurnLimiter(loop);
         this.listener = loop.listen(address, this::accept);
         int tickMillis = limits.idleTimeoutMillis() / TICKS_PER_IDLE_TIMEOUT;
         this.ticker = loop.scheduleRepeatedly(
@@ -79,10 +77,10 @@ public final class HttpServer implements AutoCloseable {
         stopping = true;
     }
 
-    /** Returns whether closing the connections now could lose a request. Only for the loop. */
+    /** Returns whether closing the connections now could lose a request. Not for the loop's own thread. */
     public boolean hasActiveClients() {
-        return connections.size() > waitingConnections.size()
-                || (!connections.isEmpty() && System.nanoTime() - lastCallNanos < ACTIVE_CLIENT_NANOS);
+        return loop.call(() -> connections.size() > waitingConnections.size()
+                || (!connections.isEmpty() && System.nanoTime() - lastCallNanos < ACTIVE_CLIENT_NANOS));
     }
 
     boolean isStopping() {
@@ -115,10 +113,6 @@ public final class HttpServer implements AutoCloseable {
 
     BufferBudget getResponseBudget() {
         return responseBudget;
-    }
-
-    TurnLimiter getTurnLimiter() {
-        return turnLimiter;
     }
 
     void markRunning(HttpConnection connection) {

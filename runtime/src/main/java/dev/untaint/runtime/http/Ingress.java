@@ -3,6 +3,7 @@ package dev.untaint.runtime.http;
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.UntaintException;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.transport.NodeEventLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -10,29 +11,81 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The routes of a shard: calls, health and counters. Confined to the event loop. */
+/**
+ * The routes of a shard: calls, health and counters. Requests are decoded and responses encoded on the event loop of the
+ * connections, and only the backend runs on that of the shard. So a refusal costs the shard little: see
+ * journal/backpressure.md.
+ */
 public final class Ingress implements RequestHandler {
     private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^(?i)https?://[^/]+");
 
     private final IngressBackend backend;
+    private final NodeEventLoop shardLoop;
+    private final LoopHandoff calls;
+    private final LoopHandoff responses;
 
-    public Ingress(IngressBackend backend) {
+    /** One request, on the shard's loop. It gets exactly one response, also if the backend throws. */
+    private final class PendingRequest {
+        private final Consumer<FullHttpResponse> respond;
+        private boolean hasResponse;
+
+        PendingRequest(Consumer<FullHttpResponse> respond) {
+            this.respond = respond;
+        }
+
+        void runBackend(Runnable action) {
+            try {
+                action.run();
+            } catch (UntaintException e) {
+                sendResponse(() -> toHttp(e));
+            } catch (RuntimeException | Error e) {
+                sendResponse(() -> Responses.createError(ErrorCode.OUTCOME_UNKNOWN, "the shard had an internal error"));
+                throw e;
+            }
+        }
+
+        void sendResponse(Supplier<FullHttpResponse> response) {
+            if (!hasResponse) {
+                hasResponse = true;
+                responses.execute(() -> respond.accept(response.get()));
+            }
+        }
+    }
+
+    public Ingress(IngressBackend backend, NodeEventLoop httpLoop, NodeEventLoop shardLoop) {
         this.backend = backend;
+        this.shardLoop = shardLoop;
+        calls = new LoopHandoff(httpLoop, shardLoop);
+        responses = new LoopHandoff(shardLoop, httpLoop);
     }
 
     @Override
     public void handle(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
         String path = getPath(head.uri());
+        PendingRequest request = new PendingRequest(respond);
         if (!head.method().equals(HttpMethod.POST) || !path.startsWith(CallRequest.PATH_PREFIX)) {
-            respond.accept(getResource(head.method(), path));
+            Supplier<FullHttpResponse> resource = findResource(head.method(), path);
+            if (resource == null) {
+                respond.accept(createRouteError(path));
+                return;
+            }
+            // It waits behind no call, but gets no response from a shard whose loop hangs.
+            shardLoop.execute(() -> request.runBackend(() -> {
+                FullHttpResponse response = resource.get();
+                request.sendResponse(() -> response);
+            }));
             return;
         }
         try {
-            backend.submit(CallRequest.parse(path, head, body), response -> respond.accept(toHttp(response)));
+            CallRequest call = CallRequest.parse(path, head, body);
+            calls.execute(() -> request.runBackend(
+                    () -> backend.submit(call, response -> request.sendResponse(() -> toHttp(response)))));
         } catch (UntaintException e) {
-            respond.accept(Responses.createError(e.code(), String.valueOf(e.getMessage())));
+            respond.accept(toHttp(e));
         }
     }
 
@@ -43,18 +96,19 @@ public final class Ingress implements RequestHandler {
         return path.startsWith("/") ? path : SCHEME_AND_AUTHORITY.matcher(path).replaceFirst("");
     }
 
-    private FullHttpResponse getResource(HttpMethod method, String path) {
+    private @Nullable Supplier<FullHttpResponse> findResource(HttpMethod method, String path) {
         boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
         return switch (isRead ? path : "") {
-            case "/health/live" -> Responses.createOk("{\"status\":\"live\"}");
+            case "/health/live" -> () -> Responses.createOk("{\"status\":\"live\"}");
             case "/health/ready" ->
-                backend.findReadinessError()
+                () -> backend.findReadinessError()
                         .map(error -> Responses.createError(ErrorCode.UNAVAILABLE, error))
                         .orElseGet(() -> Responses.createOk("{\"status\":\"ready\"}"));
-            case "/metrics" -> createMetricsResponse();
+            case "/metrics" -> this::createMetricsResponse;
             case "/v1/counters" ->
-                Responses.createOk("{\"calls\":" + backend.getCallCount() + ",\"cpu_nanos\":" + getCpuNanos() + "}");
-            default -> createRouteError(path);
+                () -> Responses.createOk(
+                        "{\"calls\":" + backend.getCallCount() + ",\"cpu_nanos\":" + getCpuNanos() + "}");
+            default -> null;
         };
     }
 
@@ -77,6 +131,10 @@ public final class Ingress implements RequestHandler {
 
     private static long getCpuNanos() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    }
+
+    private static FullHttpResponse toHttp(UntaintException error) {
+        return Responses.createError(error.code(), String.valueOf(error.getMessage()));
     }
 
     private static FullHttpResponse toHttp(CallResponse call) {

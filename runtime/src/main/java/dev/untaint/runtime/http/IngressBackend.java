@@ -4,7 +4,7 @@ import dev.untaint.metrics.MetricsPage;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** What the {@link Ingress} needs of its shard. Every method is called on the event loop. */
+/** What the {@link Ingress} needs of its shard. Every method is called on the shard's event loop. */
 public interface IngressBackend {
     /**
      * Runs a request, and calls {@code respond} exactly once on the event loop.

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -35,12 +36,14 @@ class IngressTest implements IngressBackend {
     private final List<Runnable> deferredResponses = new CopyOnWriteArrayList<>();
     private final List<Integer> requestCountsAtTimers = new CopyOnWriteArrayList<>();
     private final NodeEventLoop loop = new NodeEventLoop("test");
+    private final NodeEventLoop httpLoop = new NodeEventLoop("http");
     private HttpServer server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 1 << 20, 8, 60_000));
     private volatile boolean ready;
 
     @AfterEach
     void stopServer() {
         server.close();
+        httpLoop.close();
         loop.close();
     }
 
@@ -52,9 +55,12 @@ class IngressTest implements IngressBackend {
     @Override
     public void submit(CallRequest request, Consumer<CallResponse> respond) {
         requests.add(request);
+        if (request.handler().equals("throw")) {
+            throw new IllegalStateException("a defect of the backend");
+        }
         if (request.handler().equals("expensive")) {
             var _ = loop.schedule(1, () -> requestCountsAtTimers.add(requests.size()));
-            await().pollDelay(Duration.ofNanos(TurnLimiter.MAX_TURN_NANOS))
+            await().pollDelay(Duration.ofNanos(LoopHandoff.MAX_TURN_NANOS))
                     .dontCatchUncaughtExceptions()
                     .until(() -> true);
         }
@@ -221,6 +227,28 @@ class IngressTest implements IngressBackend {
 
             await().untilAsserted(() -> assertThat(requestCountsAtTimers).containsExactly(1, 2, 3));
         }
+    }
+
+    @Test
+    void readsAndAnswersRequestsWhileTheShardIsBusy() throws IOException {
+        var shardRelease = new Semaphore(0);
+        loop.execute(shardRelease::acquireUninterruptibly);
+        try (Socket socket = connect()) {
+            try {
+                write(socket, formatPost("/v1/s/k/echo", "", "1"));
+                assertThat(exchange(formatPost("/v1/s/k", "", "2"))).startsWith("HTTP/1.1 400");
+                assertThat(requests).isEmpty();
+            } finally {
+                shardRelease.release();
+            }
+            assertThat(readResponse(socket)).endsWith("1");
+        }
+    }
+
+    @Test
+    void respondsIfTheBackendThrows() throws IOException {
+        assertThat(exchange(formatPost("/v1/s/k/throw", "", "1"))).contains(" 500 ", "outcome_unknown");
+        assertThat(exchange(formatPost("/v1/s/k/echo", "", "1"))).startsWith("HTTP/1.1 200");
     }
 
     @Test
@@ -403,7 +431,11 @@ class IngressTest implements IngressBackend {
 
     private HttpServer startServer(HttpLimits limits) {
         return new HttpServer(
-                loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limits, new Ingress(this), null);
+                httpLoop,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                limits,
+                new Ingress(this, httpLoop, loop),
+                null);
     }
 
     private Socket connect() throws IOException {
@@ -420,9 +452,9 @@ class IngressTest implements IngressBackend {
         }
     }
 
-    /** Returns when the server has read {@code text}. */
+    /** Returns when the server has read {@code text}. It answers the first request within the same read. */
     private static void sendIncompleteRequest(Socket socket, String text) throws IOException {
-        write(socket, HEALTH_CHECK + text);
+        write(socket, "GET /unknown HTTP/1.1\r\n\r\n" + text);
         readResponse(socket);
     }
 
