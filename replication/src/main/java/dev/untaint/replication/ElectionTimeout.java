@@ -11,6 +11,9 @@ import org.apache.ratis.util.TimeDuration;
  * Extends the election timeout while votes take too long for it, as on slow disks, and restores it once there is a
  * leader. A peer that does not respond extends nothing. Thread-safe.
  *
+ * <p>A leader also steps down after the maximum without a response. That helps no other replica to be elected, and with
+ * one follower left, any stall of either would end the term. So a leader has a longer one.
+ *
  * <p>Ratis reads the timeout anew for each wait, but has no setter. So this class writes the fields that hold it.
  */
 final class ElectionTimeout {
@@ -20,10 +23,13 @@ final class ElectionTimeout {
     /** The voter may fsync a new term and then its vote, and each varies. */
     private static final int VOTE_DURATION_FACTOR = 2;
 
+    private static final long LEADER_EXTENSION_MILLIS = 1_000;
+
     private final RaftProperties settings;
     private final DivisionProperties properties;
     private long minExtensionMillis;
     private volatile long maxExtensionMillis;
+    private boolean isLeading;
 
     /** Ratis takes the timeout of its first election from {@code settings}, and later ones from {@code properties}. */
     ElectionTimeout(RaftProperties settings, DivisionProperties properties) {
@@ -41,7 +47,19 @@ final class ElectionTimeout {
         }
     }
 
-    /** Call it at each sign of a leader. It restores one bound per call, since Ratis reads them one after the other. */
+    /** Call it periodically. Like {@link #recordLeader}, it lowers at most one bound. */
+    synchronized void setLeading(boolean isReadyLeader) {
+        if (isReadyLeader && minExtensionMillis > 0) {
+            extendMinimum(0);
+        } else if (isReadyLeader && maxExtensionMillis != LEADER_EXTENSION_MILLIS) {
+            extendMaximum(LEADER_EXTENSION_MILLIS);
+        } else if (!isReadyLeader && isLeading) {
+            extendMaximum(minExtensionMillis);
+        }
+        isLeading = isReadyLeader;
+    }
+
+    /** Call it at each sign of another leader. It restores one bound per call, since Ratis reads them in turn. */
     void recordLeader() {
         if (maxExtensionMillis > 0) {
             synchronized (this) {

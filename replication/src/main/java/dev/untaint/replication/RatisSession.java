@@ -211,9 +211,7 @@ final class RatisSession implements Closeable {
         if (!getInfo().isAlive() || !division.getRaftLog().isOpened()) {
             throw new IOException("the Ratis server has stopped after an error");
         }
-        if (getInfo().isLeaderReady()) {
-            electionTimeout.recordLeader();
-        }
+        electionTimeout.setLeading(getInfo().isLeaderReady());
         elections.checkProgress(getInfo().isCandidate(), System.nanoTime());
     }
 

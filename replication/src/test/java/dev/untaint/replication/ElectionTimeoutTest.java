@@ -42,6 +42,20 @@ class ElectionTimeoutTest {
     }
 
     @Test
+    void onlyALeaderWaitsLongerForResponses() throws IOException {
+        RaftProperties settings = createSettings();
+        DivisionProperties properties = createDivisionProperties(settings);
+        var timeout = new ElectionTimeout(settings, properties);
+
+        timeout.setLeading(true);
+        assertThat(properties.minRpcTimeoutMs()).isEqualTo(420);
+        assertThat(properties.maxRpcTimeoutMs()).isEqualTo(1_520);
+
+        timeout.setLeading(false);
+        assertThat(properties.maxRpcTimeoutMs()).isEqualTo(520);
+    }
+
+    @Test
     @ExpectedFailure(message = "the timeout after a vote of 3 s")
     void timeoutCoversAVoteOfThreeSeconds() throws IOException {
         RaftProperties settings = createSettings();

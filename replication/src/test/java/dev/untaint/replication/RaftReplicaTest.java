@@ -3,6 +3,7 @@ package dev.untaint.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -132,6 +133,25 @@ class RaftReplicaTest {
 
         group.assertConverges();
         assertThat(leader.getIds()).doesNotContain(lostId);
+    }
+
+    @Test
+    void stallOfTheOnlyFollowerDoesNotEndTheTerm() throws InterruptedException {
+        TestReplica leader = group.awaitLeader();
+        List<TestReplica> followers = group.getOthers(leader);
+        followers.getFirst().stop();
+        group.commitCommands(1);
+        Thread.sleep(200);
+        long term = leader.getLeaderTerm();
+        long startNanos = System.nanoTime();
+
+        followers.getLast().setIsolated(true);
+        Thread.sleep(1_100);
+        followers.getLast().setIsolated(false);
+        group.commitCommands(1);
+
+        assumeTrue(System.nanoTime() - startNanos < 1_350_000_000, "a busy machine has prolonged the stall");
+        assertThat(leader.getLeaderTerm()).isEqualTo(term);
     }
 
     /** The median keeps a busy machine's scheduling delays out of the wall-clock bound. */

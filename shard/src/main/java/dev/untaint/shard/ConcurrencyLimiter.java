@@ -1,6 +1,7 @@
 package dev.untaint.shard;
 
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adapts how many requests of one handler may be in progress; see journal/backpressure.md.
@@ -10,22 +11,41 @@ import java.util.Collection;
  * starts at what the measured throughput clears within the target latency, falls in slow windows, rises in others, and
  * is lifted once it refuses nothing, or nothing completes: requests that sleep or wait for an outage are no load.
  *
+ * <p>The target follows the best latency so far. A cluster that starts under overload has never had a good one, so
+ * {@link #probeBaseline} empties the queues now and then.
+ *
  * <p>Handlers share the shard's queues, so the one that tolerates the most latency would starve the others. While any
  * is slow, those that admit the largest share of their requests therefore lower their limits first.
  */
 final class ConcurrencyLimiter {
     static final long WINDOW_MILLIS = 100;
 
+    static final long PROBE_INTERVAL_MILLIS = 5_000;
+
     private static final long MIN_TARGET_MILLIS = 200;
     private static final int BASELINE_FACTOR = 3;
     private static final long OVERLOAD_MILLIS = 400;
     private static final int RELEASE_WINDOWS = 20;
     private static final int MIN_LIMIT = 64;
+
+    /** A lower target needs no probe. */
+    private static final long MAX_UNPROBED_TARGET_MILLIS = 1_000;
+
+    private static final int MAX_CALLS_PER_PROBE = 8;
+
     private static final double SHARE_TOLERANCE = 0.8;
     /** At the least target latency, this backlog still clears within a second. */
     private static final long BACKLOG_FACTOR = 4;
 
     private static final int UNLIMITED = Integer.MAX_VALUE;
+
+    /** The values before a probe. */
+    private record Probe(int limit, long targetMillis) {}
+
+    private @Nullable Probe probe;
+    private long probeEndMillis;
+    private int probeCallCount;
+    private int callsPerProbe = 1;
 
     private int limit = UNLIMITED;
     private int activeCount;
@@ -85,6 +105,36 @@ final class ConcurrencyLimiter {
         activeCount--;
     }
 
+    /**
+     * Lowers a limit whose target may include a queue, until requests have run without one. That costs a handler that is
+     * slow by nature some throughput, so each probe in vain doubles the number of calls that are ignored.
+     */
+    void probeBaseline() {
+        if (probe == null
+                && limit != UNLIMITED
+                && limit > MIN_LIMIT
+                && targetMillis > MAX_UNPROBED_TARGET_MILLIS
+                && ++probeCallCount >= callsPerProbe) {
+            probeCallCount = 0;
+            probe = new Probe(limit, targetMillis);
+            probeEndMillis = Long.MAX_VALUE;
+            limit = (int) Math.max(MIN_LIMIT, limit * MIN_TARGET_MILLIS / targetMillis);
+        }
+    }
+
+    private void continueProbe(Probe started, long nowMillis) {
+        if (activeCount <= limit) {
+            // A request that starts now is faster than the baseline only if it ends within that time.
+            probeEndMillis = Math.min(probeEndMillis, nowMillis + baselineMillis + WINDOW_MILLIS);
+        }
+        if (nowMillis >= probeEndMillis) {
+            probe = null;
+            limit = (int) Math.max(limit, started.limit * targetMillis / started.targetMillis);
+            callsPerProbe =
+                    2 * targetMillis < started.targetMillis ? 1 : Math.min(2 * callsPerProbe, MAX_CALLS_PER_PROBE);
+        }
+    }
+
     /** Ends the window of all limiters of one shard. */
     static void endWindows(Collection<ConcurrencyLimiter> limiters, long nowMillis) {
         boolean anySlow = false;
@@ -121,9 +171,12 @@ final class ConcurrencyLimiter {
         boolean refused = refusedCount > 0;
         boolean limiting = refused && (completedCount > 0 || isSlow(nowMillis));
         if (saturated) {
+            probe = null;
             limit = Math.max(1, Math.min(limit, MIN_LIMIT + activeCount) / 2);
         } else if (isToleratingBacklog()) {
             inStreak = false;
+        } else if (probe != null) {
+            continueProbe(probe, nowMillis);
         } else if (limit == UNLIMITED) {
             detectOverload(isSlow(nowMillis), nowMillis);
         } else if (refused && completedCount > 0) {
@@ -137,6 +190,8 @@ final class ConcurrencyLimiter {
         quietWindows = limiting || saturated || limit == UNLIMITED ? 0 : quietWindows + 1;
         if (quietWindows >= RELEASE_WINDOWS) {
             limit = UNLIMITED;
+            probe = null;
+            callsPerProbe = 1;
         }
         completedCount = 0;
         slowCount = 0;

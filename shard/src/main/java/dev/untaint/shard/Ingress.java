@@ -95,6 +95,7 @@ final class Ingress {
     private final Map<String, ConcurrencyLimiter> limiters = new LinkedHashMap<>();
     private final RequestBudget budget = new RequestBudget();
     private long windowEndMillis;
+    private long probePeriod;
 
     Ingress(Session session, ShardContext context) {
         this.session = session;
@@ -139,6 +140,12 @@ final class Ingress {
         if (nowMillis >= windowEndMillis) {
             windowEndMillis = nowMillis + ConcurrencyLimiter.WINDOW_MILLIS;
             ConcurrencyLimiter.endWindows(limiters.values(), nowMillis);
+            // All shards probe together, since their requests share queues.
+            long period = context.getClusterMillis() / ConcurrencyLimiter.PROBE_INTERVAL_MILLIS;
+            if (period != probePeriod) {
+                probePeriod = period;
+                limiters.values().forEach(ConcurrencyLimiter::probeBaseline);
+            }
         }
     }
 

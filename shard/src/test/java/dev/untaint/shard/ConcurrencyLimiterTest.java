@@ -58,6 +58,27 @@ class ConcurrencyLimiterTest {
         assertThat(completedCounts[1]).isGreaterThan(3_500L * CAPACITY);
     }
 
+    /** The first requests complete after 1.5 s, at a tenth of the later capacity. */
+    @Test
+    void coldStartUnderOverloadReachesALowLatency() {
+        runLoad(1_500, CAPACITY, 0);
+        runLoad(8_000, CAPACITY, 1);
+        runLoad(12_000, 3 * CAPACITY, CAPACITY);
+
+        assertThat(runLoad(10_000, 3 * CAPACITY, CAPACITY).timelyCount()).isGreaterThan(9_500L * CAPACITY);
+    }
+
+    @Test
+    void overloadedHandlerThatIsSlowByNatureKeepsItsGoodput() {
+        serviceMillis = 700;
+        runLoad(3_000, 1, CAPACITY);
+        runLoad(40_000, 3 * CAPACITY, CAPACITY);
+
+        assertThat(30_000L * 3 * CAPACITY
+                        - runLoad(30_000, 3 * CAPACITY, CAPACITY).refusedCount())
+                .isGreaterThan(24_000L * CAPACITY);
+    }
+
     @Test
     void stallAtNormalLoadRefusesNothing() {
         for (int stallMillis : new int[] {250, 2_000}) {
@@ -149,6 +170,9 @@ class ConcurrencyLimiterTest {
             maxQueueLength = Math.max(maxQueueLength, queue.size());
             if (nowMillis % ConcurrencyLimiter.WINDOW_MILLIS == 0) {
                 ConcurrencyLimiter.endWindows(List.of(limiter), nowMillis);
+            }
+            if (nowMillis % ConcurrencyLimiter.PROBE_INTERVAL_MILLIS == 0) {
+                limiter.probeBaseline();
             }
         }
         return new Totals(refusedCount, timelyCount, maxQueueLength);
