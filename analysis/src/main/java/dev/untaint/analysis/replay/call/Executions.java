@@ -269,7 +269,7 @@ final class Executions {
         }
         for (Op op : record.ops) {
             if (op instanceof Op.Get get && !Access.hasWrite(accesses.findAccess(get.field()))) {
-                values.put(get.field(), scope.fields.values.getValueBefore(data.fields.name, get, record));
+                values.put(get.field(), data.fields.getReadValue(get, record));
             } else if (op instanceof Op.DerivedRead read) {
                 values.put(read.field(), scope.fields.values.getValueBefore(data.fields.name, read.field(), record));
             } else if (op instanceof Op.Write write) {

@@ -5,6 +5,7 @@ import dev.untaint.analysis.replay.read.KeyName;
 import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.RecordReader;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.replay.StepOrder;
@@ -31,6 +32,7 @@ public final class FieldState extends FoldTask {
     private static final int START_SERIAL = -1;
 
     private static final int MAX_NODES_PER_TURN = 1_024;
+    private static final int MAX_WRITER_DISTANCE = 4;
 
     final FieldScope scope;
     final KeyFields key;
@@ -273,6 +275,17 @@ public final class FieldState extends FoldTask {
     @Nullable Value findRecordedBefore(StepSite site) {
         FieldNode node = findNode(site);
         return node == null ? null : getRecordedBefore(node, null);
+    }
+
+    /** Returns the value that {@code get} of {@code record} has read, if a node has that write. It reads no index. */
+    @Nullable Value findReadValue(Op.Get get, LoadedRecord record) {
+        FieldNode node = nodes.findFloor(record.order, START_SERIAL);
+        for (int count = 0; node != null && node.linked && count < MAX_WRITER_DISTANCE; count++, node = node.previous) {
+            if (node.recordedAfter != null) {
+                return node.position == get.version() ? node.recordedAfter : null;
+            }
+        }
+        return null;
     }
 
     /** Returns the access that a rerun of this repair has placed at {@code site}, or null. */

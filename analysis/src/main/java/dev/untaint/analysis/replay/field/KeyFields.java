@@ -285,7 +285,7 @@ public final class KeyFields {
                 && !record.ops.isEmpty()
                 && record.ops.getFirst() instanceof Op.Get get
                 && get.field().equals(field)) {
-            return scope.values.getValueBefore(name, get, record);
+            return getReadValue(get, record);
         }
         FieldState state = fields.get(field);
         Value known = state == null ? null : state.findRecordedBefore(site);
@@ -295,6 +295,13 @@ public final class KeyFields {
         return record != null
                 ? scope.values.getValueBefore(name, field, record)
                 : scope.values.getFieldBefore(name, field, getOffset(site)).value();
+    }
+
+    /** Returns the value before {@code record} of the field that it reads with {@code get}. */
+    public Value getReadValue(Op.Get get, LoadedRecord record) {
+        FieldState state = get.version() == 0 ? null : fields.get(get.field());
+        Value known = state == null ? null : state.findReadValue(get, record);
+        return known != null ? known : scope.values.getValueBefore(name, get, record);
     }
 
     /** Returns a new map of what the store had before {@code site}. It may have absent values. */
