@@ -413,12 +413,8 @@ final class EngineState {
                 && !hasUnpublishedRevisions()
                 && !peers.isRecovering()
                 && !peers.isTransferring();
-        EngineMessage.WindowLimit limit =
-                targetOffset < 0 || loader.isSearchingMarked() || (loader.hasLookups() && !window.hasPublished())
-                        ? null
-                        : window.updateLimit(findFirstTimestamp(), isSaturated());
-        if (limit != null) {
-            peers.broadcastLimit(limit);
+        if (targetOffset >= 0 && !loader.isSearchingMarked() && (!loader.hasLookups() || window.hasPublished())) {
+            window.publishLimit(findFirstTimestamp(), isSaturated(), peers);
         }
         loader.retention.drainFound().forEach(batch -> peers.broadcast(new EngineMessage.StartTimes(batch)));
 
@@ -441,7 +437,7 @@ final class EngineState {
                 idle ? passes.createState() : PassState.NO_STOPS,
                 getRecoveryState(runnable, idle),
                 createCounts(idle),
-                progress.createProgress(window.findOldestOfAll(), context.cutTimestamp),
+                progress.createProgress(window.findOldestTimestamp(), context.cutTimestamp),
                 "",
                 Refusals.checkRetention(context.job.trace(), loader.retention));
     }
