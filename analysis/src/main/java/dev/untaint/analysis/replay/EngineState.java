@@ -413,8 +413,12 @@ final class EngineState {
                 && !hasUnpublishedRevisions()
                 && !peers.isRecovering()
                 && !peers.isTransferring();
-        if (targetOffset >= 0 && !loader.isSearchingMarked() && (!loader.hasLookups() || window.hasPublished())) {
-            window.publishLimit(findFirstTimestamp(), isSaturated(), peers);
+        EngineMessage.WindowLimit limit =
+                targetOffset < 0 || loader.isSearchingMarked() || (loader.hasLookups() && !window.hasPublished())
+                        ? null
+                        : window.updateLimit(findFirstTimestamp(), isSaturated());
+        if (limit != null) {
+            peers.broadcastLimit(limit);
         }
         loader.retention.drainFound().forEach(batch -> peers.broadcast(new EngineMessage.StartTimes(batch)));
 
@@ -437,7 +441,7 @@ final class EngineState {
                 idle ? passes.createState() : PassState.NO_STOPS,
                 getRecoveryState(runnable, idle),
                 createCounts(idle),
-                progress.createProgress(window.findOldestTimestamp(), context.cutTimestamp),
+                progress.createProgress(window.findOldestOfAll(), context.cutTimestamp),
                 "",
                 Refusals.checkRetention(context.job.trace(), loader.retention));
     }

@@ -64,10 +64,6 @@ final class PeerLinks {
         }
     }
 
-    boolean hasOpenBatch(int group) {
-        return writers[group].size() > 0;
-    }
-
     /** Returns about the size of the batches that other engines have yet to take. It is 0 once they have taken all. */
     long countUntakenBytes() {
         long byteCount = 0;

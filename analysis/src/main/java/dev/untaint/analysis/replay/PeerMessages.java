@@ -131,8 +131,13 @@ final class PeerMessages {
     }
 
     /** A limit is neither logged nor withheld, since it concerns only the present work of its sender. */
-    void sendLimit(int group, EngineMessage.WindowLimit limit) {
-        links.append(group, Partition.BROADCAST_SLOT, EngineMessage.CODEC.encode(limit));
+    void broadcastLimit(EngineMessage.WindowLimit limit) {
+        byte[] content = EngineMessage.CODEC.encode(limit);
+        for (Peer peer : peers) {
+            if (peer.group != context.job.group()) {
+                links.append(peer.group, Partition.BROADCAST_SLOT, content);
+            }
+        }
     }
 
     void send(Partition.RemoteMessage message) {

@@ -36,7 +36,7 @@ final class ProgressTracker {
     /**
      * Returns null until the engines have had work, and while its time is unknown.
      *
-     * @param oldestTimestamp of the engine's unfinished work, or {@link Long#MAX_VALUE}
+     * @param oldestTimestamp of the unfinished work of all engines, or {@link Long#MAX_VALUE}
      */
     @Nullable ReplayProgress createProgress(long oldestTimestamp, long cutTimestamp) {
         long endMillis = Timestamps.getTimeMillis(cutTimestamp);

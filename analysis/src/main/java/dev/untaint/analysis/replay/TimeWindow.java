@@ -4,6 +4,7 @@ import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how far the folds run ahead of the changes that are still on their way. That bounds the rollbacks, and keeps
@@ -26,10 +27,10 @@ final class TimeWindow {
     private static final int WORK_PER_SUSPECT = 256;
 
     private static final EngineMessage.WindowLimit NO_LIMIT =
-            new EngineMessage.WindowLimit(Long.MAX_VALUE, Long.MAX_VALUE, false);
+            new EngineMessage.WindowLimit(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** An engine that has not reported yet may have work anywhere. */
-    private static final EngineMessage.WindowLimit INITIAL_LIMIT = new EngineMessage.WindowLimit(Long.MAX_VALUE, 0, false);
+    private static final EngineMessage.WindowLimit INITIAL_LIMIT = new EngineMessage.WindowLimit(Long.MAX_VALUE, 0);
 
     /** The lead changes after this many executions. */
     private static final int SAMPLE_EXECUTIONS = 64;
@@ -37,11 +38,6 @@ final class TimeWindow {
     private static final long MAX_CREDIT = 1 << 16;
 
     private final EngineMessage.WindowLimit[] peerLimits;
-
-    /** By group: the last limit that it has been sent. */
-    private final EngineMessage.WindowLimit[] sentLimits;
-
-    private final int ownGroup;
     private final long sliceWork;
     private long sliceEnd;
     private long slice = 100 * MILLISECOND;
@@ -56,15 +52,13 @@ final class TimeWindow {
 
     private long sampledExecutions;
     private long sampledRepetitions;
-    private boolean hasPublished;
+    private EngineMessage.WindowLimit publishedLimit = INITIAL_LIMIT;
 
     TimeWindow(int ownGroup, int groupCount, long sliceWork) {
         this.sliceWork = sliceWork;
         peerLimits = new EngineMessage.WindowLimit[groupCount];
         Arrays.fill(peerLimits, INITIAL_LIMIT);
         peerLimits[ownGroup] = NO_LIMIT;
-        this.ownGroup = ownGroup;
-        sentLimits = peerLimits.clone();
     }
 
     /** Returns the last timestamp that may be folded. */
@@ -142,47 +136,28 @@ final class TimeWindow {
 
     /** Returns whether another engine has reported a fold that waits. */
     boolean hasLimitingPeer() {
-        return Arrays.stream(peerLimits).anyMatch(TimeWindow::hasWaitingFold);
-    }
-
-    private static boolean hasWaitingFold(EngineMessage.WindowLimit limit) {
-        return limit.timestamp() != Long.MAX_VALUE;
+        return Arrays.stream(peerLimits).anyMatch(limit -> limit.timestamp() != Long.MAX_VALUE);
     }
 
     /** The successor of a failed engine lacks the last limit. */
     void resetPublishedLimit() {
-        Arrays.fill(sentLimits, INITIAL_LIMIT);
-        hasPublished = false;
+        publishedLimit = INITIAL_LIMIT;
     }
 
     boolean hasPublished() {
-        return hasPublished;
+        return !publishedLimit.equals(INITIAL_LIMIT);
     }
 
-    /**
-     * Sends the present limit to the engines that lack it. One with neither a waiting fold nor a lead has no use for
-     * it, and gets it only in a batch with other messages. All learn at once when that changes, so none waits on an
-     * outdated limit.
-     */
-    void publishLimit(long firstTimestamp, boolean isSaturated, PeerMessages peers) {
+    /** Returns the limit that the other engines must get, or null if they have it. */
+    EngineMessage.@Nullable WindowLimit updateLimit(long firstTimestamp, boolean isSaturated) {
         long start = isSaturated ? sliceEnd : Math.max(sliceEnd, firstTimestamp);
         var limit = new EngineMessage.WindowLimit(
-                start == Long.MAX_VALUE ? start : start + PEER_SLICES * slice, oldestTimestamp, start != Long.MAX_VALUE || lead < MAX_SPAN);
-        hasPublished |= !limit.equals(INITIAL_LIMIT);
-        for (int group = 0; group < sentLimits.length; group++) {
-            EngineMessage.WindowLimit sent = sentLimits[group];
-            if (group != ownGroup
-                    && !limit.equals(sent)
-                    && (peerLimits[group].needsLimits()
- || limit.needsLimits() != sent.needsLimits()
-                            || hasWaitingFold(limit) != hasWaitingFold(sent)
-                            || sent.equals(INITIAL_LIMIT)
-                            || oldestTimestamp == Long.MAX_VALUE
-                            || peers.links.hasOpenBatch(group))) {
-                sentLimits[group] = limit;
-                peers.sendLimit(group, limit);
-            }
+                start == Long.MAX_VALUE ? start : start + PEER_SLICES * slice, oldestTimestamp);
+        if (limit.equals(publishedLimit)) {
+            return null;
         }
+        publishedLimit = limit;
+        return limit;
     }
 
     private long getLimit() {
@@ -193,13 +168,8 @@ final class TimeWindow {
         return limit;
     }
 
-    /** Returns the timestamp of this engine's oldest unfinished work, or 0 until all engines have reported theirs. */
-    long findOldestTimestamp() {
-        return findOldestOfAll() == 0 ? 0 : oldestTimestamp;
-    }
-
-    /** Returns that of the oldest unfinished work of all engines. It is outdated while nothing depends on it. */
-    private long findOldestOfAll() {
+    /** Returns the timestamp of the oldest unfinished work of all engines, or {@link Long#MAX_VALUE}. */
+    long findOldestOfAll() {
         long oldest = oldestTimestamp;
         for (EngineMessage.WindowLimit peerLimit : peerLimits) {
             oldest = Math.min(oldest, peerLimit.oldestTimestamp());

@@ -88,11 +88,9 @@ public sealed interface EngineMessage {
     /**
      * The receivers should not fold beyond {@code timestamp}. The sender has no work before {@code
      * oldestTimestamp}.
-     *
-     * @param needsLimits the sender depends on the others' limits, and so must get each new one
      */
     @Tag(8)
-    record WindowLimit(long timestamp, long oldestTimestamp, boolean needsLimits) implements Broadcast {}
+    record WindowLimit(long timestamp, long oldestTimestamp) implements Broadcast {}
 
     /** See {@code RetentionCheck}. */
     @Tag(9)
