@@ -147,8 +147,8 @@ public final class MissingBookings {
         history.find(Index.REQUEST, Terms.ofRequest(requestId), stored.offset(), endOffset, later -> {
             if (later.record() instanceof StreamRecord.Step step
                     && step.request().id() == requestId
-                    && step.outcome() instanceof Outcome outcome) {
-                booking.error = describeFailure(outcome, new byte[0]);
+                    && step.outcome() != null) {
+                booking.error = describeFailure(step.outcome(), new byte[0]);
                 booking.hasSeveralSteps = step.details().stepIndex() > 0;
             }
             return true;

@@ -7,7 +7,6 @@ import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.group.LogGroup;
 import dev.untaint.model.id.Ids;
-import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
@@ -86,8 +85,8 @@ final class ForgedBookings {
         history.find(Index.PRINCIPAL, term, history.findFirstOffset(startMillis), history.getEndOffset(), stored -> {
             if (stored.record() instanceof StreamRecord.Step step
                     && step.request().isReconciler()
-                    && step.details().cause() instanceof Cause cause
-                    && ContainmentScope.isCorrectedSince(cause, repairs.getClosures(), holdMillis)) {
+                    && step.details().cause() != null
+                    && ContainmentScope.isCorrectedSince(step.details().cause(), repairs.getClosures(), holdMillis)) {
                 bookings.add(Ids.formatRequestId(step.request().id()) + " on "
                         + topology.getShard(stored.shardId()).service() + "/" + step.key());
             }
