@@ -1,11 +1,13 @@
 package dev.untaint.analysis.replay;
 
+import dev.untaint.analysis.replay.message.CallReport;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.message.MessageSubjects;
 import dev.untaint.analysis.trace.collection.PageAllocator;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.replay.CallAddress;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -46,8 +48,11 @@ final class EngineRecovery {
     /** The rows of {@link #queue} whose message has not been delivered since. */
     private final BitSet pendingRows = new BitSet();
 
-    /** The rows of the reports whose receiver has sent its binding, and so would not ignore them. */
-    private final BitSet awaitedRows = new BitSet();
+    /** By row of a report: that of its binding in {@link #withheld}. A call ignores a report until it has sent that. */
+    private final Int2IntOpenHashMap bindingRows = new Int2IntOpenHashMap();
+
+    /** The rows of the reports that their receivers have got as the answers to other inputs. */
+    private final BitSet guessedRows = new BitSet();
 
     private final MessageTable withheld;
 
@@ -78,8 +83,8 @@ final class EngineRecovery {
     void addReceived(EngineMessage message, byte[] content) {
         int row = findOrAddReceivedRow(MessageSubjects.getSubject(message));
         received.put(row, message, content);
-        if (awaitedRows.get(row)) {
-            receiver.accept(message);
+        if (bindingRows.containsKey(row)) {
+            deliverReport(row, withheld.getMessage(bindingRows.get(row)));
         } else if (!isReport(message) && !pendingRows.get(row)) {
             if (timestamps.getLong(row) == 0) {
                 timestamps.set(row, Math.max(FIRST_TIMESTAMP, findTimestamp(message)));
@@ -166,11 +171,31 @@ final class EngineRecovery {
         byte[] reportSubject = MessageSubjects.findReportSubject(message);
         if (reportSubject != null) {
             int reportRow = findOrAddReceivedRow(reportSubject);
-            if (!awaitedRows.get(reportRow) && received.getMessageCount(reportRow) > 0) {
-                deliverRow(reportRow);
+            bindingRows.put(reportRow, row);
+            if (received.getMessageCount(reportRow) > 0) {
+                deliverReport(reportRow, message);
             }
-            awaitedRows.set(reportRow);
         }
+    }
+
+    /** A caller waits for the answer to each input, also a tentative one. It gets the last report as a guess. */
+    private void deliverReport(int row, EngineMessage binding) {
+        EngineMessage message = received.getMessage(row);
+        guessedRows.clear(row);
+        if (message instanceof EngineMessage.Report(CallAddress to, long calleeId, CallReport report)
+                && binding instanceof EngineMessage.Bind bind
+                && report.inputDigest() != CallReport.digestInput(bind.binding().input())) {
+            guessedRows.set(row);
+            message = new EngineMessage.Report(
+                    to, calleeId, report.withInput(bind.binding().input()));
+        }
+        receiver.accept(message);
+    }
+
+    /** Replaces each guess with the real report, which a callee would not repeat. It must precede the release. */
+    void discardGuesses() {
+        guessedRows.stream().forEach(this::deliverRow);
+        guessedRows.clear();
     }
 
     private static @Nullable CallAddress findRegisteringCallee(EngineMessage message) {

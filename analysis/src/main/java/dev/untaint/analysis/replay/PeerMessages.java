@@ -293,6 +293,7 @@ final class PeerMessages {
     }
 
     void startRelease() {
+        getRecovery().discardGuesses();
         isReleasing = true;
     }
 

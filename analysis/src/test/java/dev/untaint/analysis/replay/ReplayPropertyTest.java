@@ -1,10 +1,12 @@
 package dev.untaint.analysis.replay;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.ReplayCounts;
+import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.selector.Selector;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,14 +30,23 @@ class ReplayPropertyTest {
     @Test
     void agreesWithSerialOracleIfEnginesFail() {
 
-        long[] counts = new long[2];
+        var counts = new RecoveryCounts();
+
         runScenarios(counts);
 
-        assertTrue(counts[0] >= SEED_COUNT, () -> counts[0] + " recoveries");
-        assertTrue(counts[1] <= counts[0] / 50, () -> counts[1] + " restarts in " + counts[0] + " recoveries");
+        assertThat(counts.recoveryCount).isGreaterThan(SEED_COUNT);
+        assertThat(counts.restartCount).isLessThanOrEqualTo(counts.recoveryCount / 200);
+        assertThat(counts.repeatedEvaluationCount).isLessThan(counts.survivorEvaluationCount / 10);
     }
 
-    private static void runScenarios(long @Nullable [] recoveryCounts) {
+    private static final class RecoveryCounts {
+        long recoveryCount;
+        long restartCount;
+        long survivorEvaluationCount;
+        long repeatedEvaluationCount;
+    }
+
+    private static void runScenarios(@Nullable RecoveryCounts recoveryCounts) {
         ReplayCounts total = ReplayCounts.ZERO;
         List<Throwable> failures = new ArrayList<>();
         for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT && failures.size() < 20; seed++) {
@@ -76,13 +87,13 @@ class ReplayPropertyTest {
 
         long retainedFromMillis;
 
-        /** Present if engines fail: the sums of the recoveries, and of the runs that had to start again. */
-        final long @Nullable [] recoveryCounts;
+        /** Present if engines fail. */
+        final @Nullable RecoveryCounts recoveryCounts;
 
         /** Of the removals and replays that are not reverted. */
         final List<Integer> standingEpochs = new ArrayList<>();
 
-        Scenario(int seed, long @Nullable [] recoveryCounts) {
+        Scenario(int seed, @Nullable RecoveryCounts recoveryCounts) {
             this.recoveryCounts = recoveryCounts;
             random = new SplittableRandom(seed);
             shape = new RandomProgram.Shape(
@@ -166,7 +177,13 @@ class ReplayPropertyTest {
             }
             for (int roundCount = random.nextInt(3); roundCount > 0; roundCount--) {
                 cluster.nowMillis += choose(0, 3_000);
-                repair.runRound(cluster.getKnownOrder());
+                StepOrder knownUntil = cluster.getKnownOrder();
+                repair.runRound(knownUntil);
+                if (recoveryCounts != null && kind.replays()) {
+                    long[] evaluationCounts = repair.countRepeatedEvaluations(knownUntil);
+                    recoveryCounts.survivorEvaluationCount += evaluationCounts[0];
+                    recoveryCounts.repeatedEvaluationCount += evaluationCounts[1];
+                }
                 runTraffic();
             }
             if (random.nextInt(4) > 0) {
@@ -176,8 +193,8 @@ class ReplayPropertyTest {
                     && cluster.closures[0].stream().allMatch(closure -> closure.engineRun() == null);
             repairs.commit(repair);
             if (recoveryCounts != null) {
-                recoveryCounts[0] += repair.recoveryCount;
-                recoveryCounts[1] += repair.restartCount;
+                recoveryCounts.recoveryCount += repair.recoveryCount;
+                recoveryCounts.restartCount += repair.restartCount;
             }
             if (!kind.hasTarget()) {
                 standingEpochs.add(cluster.epoch);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +28,7 @@ class ReplayRecoveryTest extends ReplayCaseTestBase {
     /** What the request does if it reads another value. */
     enum Deviation {
         CHANGES_CALL,
+        CHANGES_REGISTERED_CALL,
         CHANGES_UNRECORDED_CALL,
         KEEPS_UNRECORDED_CALL,
         ADDS_CALL,
@@ -49,6 +51,12 @@ class ReplayRecoveryTest extends ReplayCaseTestBase {
     void survivorWithdrawsWhatOnlyTheFailedEngineHasSent(Deviation deviation, int seed) {
         define("restore", (step, _) -> step.atLeast("flag", 1) ? DONE : call("k", "set", "v=" + VALUE), (_, _) -> DONE);
         define("act", (step, _) -> act(deviation, step, getNumber(step, "v")), (_, _) -> DONE);
+        define(
+                "addFlag",
+                (step, locals) -> setNumber(step, "sum", getNumber(step, "flag") + Long.parseLong(locals.input)));
+        if (deviation == Deviation.CHANGES_REGISTERED_CALL) {
+            forgeField("rate", 80, 99);
+        }
         define("ignore", (_, _) -> DONE);
         forge("k", "set", "v=" + VALUE);
         runRemotely("mallory", "set", "flag=1");
@@ -71,11 +79,38 @@ class ReplayRecoveryTest extends ReplayCaseTestBase {
         assertThat(repair.restartCount).isZero();
     }
 
+    /** The callee registers, so its caller first binds it with the original's input, which no log has answered. */
+    @Test
+    void successorNeedsNoAnswerToATentativeInput() {
+        int requestCount = 20;
+        define(
+                "credit",
+                (step, locals) -> setNumber(step, "sum", getNumber(step, "fee") + Long.parseLong(locals.input)));
+        define(
+                "order",
+                (step, _) -> callRemotely("credit", Long.toString(getNumber(step, "rate"))),
+                (step, _) -> setNumber(step, "total", getReply(step)));
+        forgeField("rate", 80, 99);
+        runRemotely("mallory", "set", "fee=1");
+        IntStream.range(0, requestCount).forEach(_ -> run("k", "order", ""));
+        advanceClock(1);
+        TestRepair repair = createReplay();
+        repair.runRound(cluster.getKnownOrder());
+
+        long[] evaluationCounts = repair.countRepeatedEvaluations(cluster.getKnownOrder());
+
+        assertThat(evaluationCounts[0]).isGreaterThan(requestCount);
+        assertThat(evaluationCounts[1]).isZero();
+        repairs.commit(repair);
+        assertThat(findValue("k", "total")).isEqualTo(80);
+    }
+
     private static StepResult act(Deviation deviation, StepContext step, long value) {
         boolean differs = value != VALUE;
         String input = "result=" + value;
         return switch (deviation) {
             case CHANGES_CALL -> callRemotely("set", input);
+            case CHANGES_REGISTERED_CALL -> callRemotely("addFlag", Long.toString(value + getNumber(step, "rate")));
             case CHANGES_UNRECORDED_CALL -> callRemotely("ignore", input);
             case KEEPS_UNRECORDED_CALL -> callRemotely("ignore", "");
             case ADDS_CALL -> differs ? callRemotely("set", input) : DONE;

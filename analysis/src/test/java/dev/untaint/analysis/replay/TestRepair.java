@@ -55,6 +55,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -203,6 +204,27 @@ final class TestRepair {
                     .reduce(PassState.NO_STOPS, PassState::merge)
                     .decideNext(decision, knownUntil);
         }
+    }
+
+    /**
+     * Replaces the engine of group 0 after a round without a decision, and repeats the round. Returns the other
+     * engines' evaluations before that, and those that it adds.
+     */
+    long[] countRepeatedEvaluations(StepOrder knownUntil) {
+        if (decision.sequence() > 0) {
+            return new long[2];
+        }
+        LongSupplier survivorCount = () -> groups.stream()
+                .skip(1)
+                .mapToLong(group -> group.engine.getEvaluationCount())
+                .sum();
+        long before = survivorCount.getAsLong();
+        EngineFaults suspended = faults;
+        faults = null;
+        replaceEngines(BitSet.valueOf(new long[] {1}));
+        runRound(knownUntil);
+        faults = suspended;
+        return new long[] {before, survivorCount.getAsLong() - before};
     }
 
     private void advanceOrFail(int index) {

@@ -4,6 +4,7 @@ import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StepOrder;
+import dev.untaint.protocol.task.ReplyShift;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,13 @@ public record CallReport(
         /** The callee, or a call below it, has stopped, or sleeps beyond the cut. So it does not reply in this pass. */
         STOPPED,
         NOT_INVOKED
+    }
+
+    /** Returns this report as the answer to a binding with {@code input}. */
+    public CallReport withInput(byte @Nullable [] input) {
+        long[] numbers = input == null ? new long[0] : ReplyShift.parseNumbers(input);
+        return new CallReport(
+                state, digestInput(input), numbers, output, end, sleepFloorMillis, callCount, changed, targets);
     }
 
     /** Returns 0 exactly if {@code input} is null, which stands for the original's. */

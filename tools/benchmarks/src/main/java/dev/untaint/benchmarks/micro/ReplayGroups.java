@@ -2,6 +2,7 @@ package dev.untaint.benchmarks.micro;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.replay.ReplayEngine;
+import dev.untaint.analysis.replay.job.EngineView;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.analysis.replay.job.PeerBatch;
 import dev.untaint.analysis.replay.job.ReplayInput;
@@ -11,6 +12,7 @@ import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.api.Service;
 import dev.untaint.benchmarks.host.IoCounters;
 import dev.untaint.benchmarks.metrics.ProcessTimes;
+import dev.untaint.model.id.Stamp;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.RepairKind;
@@ -38,6 +40,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -283,7 +286,8 @@ final class ReplayGroups {
                 List.of(),
                 group.batches,
                 group.results,
-                group.output.unsentShards());
+                group.output.unsentShards(),
+                new EngineView(Collections.nCopies(groups.size(), Stamp.ZERO), false));
         group.batches = new ArrayList<>();
         group.results = new ArrayList<>();
         group.running = true;
