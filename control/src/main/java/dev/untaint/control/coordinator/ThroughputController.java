@@ -79,6 +79,11 @@ final class ThroughputController {
 
     private static final long OUTAGE_PERIOD_MILLIS = 20_000;
 
+    private static final long THROTTLE_DELAY_MILLIS = 1_000;
+
+    /** The prevented rate is an estimate from the history, whose error must not count as the others' loss. */
+    private static final double PREVENTED_RATE_FACTOR = 1.1;
+
     private record Sample(long timeMillis, double excessSeconds) {}
 
     private final ArrayDeque<Sample> recentSamples = new ArrayDeque<>();
@@ -91,6 +96,7 @@ final class ThroughputController {
     private long logMillis;
     private double excessSeconds;
     private long preventedRate;
+    private boolean hasThrottled;
     private double actualLatency;
     private double expectedLatency;
     private double attainableFraction = 1;
@@ -124,8 +130,16 @@ final class ThroughputController {
         }
     }
 
-    /** Takes the requests per second that a replay's throttles prevent. No slower work would bring them back. */
+    /**
+     * Takes the requests per second that a replay's throttles prevent. No slower work would bring them back. The loss
+     * before the first throttle was mostly theirs too, and its start shows in the load only with a delay.
+     */
     void setPreventedRate(long requestsPerSecond) {
+        if (requestsPerSecond > 0 && !hasThrottled) {
+            hasThrottled = true;
+            excessSeconds = Math.min(excessSeconds, 0);
+            outageEndMillis = Math.max(outageEndMillis, updateMillis + THROTTLE_DELAY_MILLIS);
+        }
         preventedRate = requestsPerSecond;
     }
 
@@ -182,7 +196,7 @@ final class ThroughputController {
                 Math.clamp(decay * actualLatency + actual.latencyMillis(), 0, MAX_CONCURRENCY_RATIO * expectedLatency);
         double baselineError =
                 BASELINE_DEVIATIONS / Math.sqrt(LiveLoad.MIN_BASELINE_MILLIS / 1e3 * load.baselineRate());
-        double demand = Math.max(0, expected.requestCount() - preventedRate * seconds)
+        double demand = Math.max(0, expected.requestCount() - PREVENTED_RATE_FACTOR * preventedRate * seconds)
                 * Math.max(0, 1 - baselineError)
                 * attainableFraction
                 * Math.min(1, actualLatency / expectedLatency);

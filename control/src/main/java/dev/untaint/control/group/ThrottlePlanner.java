@@ -84,8 +84,8 @@ final class ThrottlePlanner {
                         .count()
                 * 1e3
                 / sample.spanMillis();
-        demandPerSecond = throttles.isEmpty() ? 0 : Math.max(demandPerSecond, recordedPerSecond);
-        return new Throttling(throttles, Math.round(Math.max(0, demandPerSecond - recordedPerSecond * fraction)));
+        demandPerSecond = Math.max(demandPerSecond, recordedPerSecond);
+        return throttles.isEmpty() ? Throttling.NONE : new Throttling(throttles, Math.round(Math.max(0, demandPerSecond - recordedPerSecond * fraction)));
     }
 
     /** Splits {@code ofHandler}, which is sorted by key, at its keys' characters until a part is a changed cohort. */

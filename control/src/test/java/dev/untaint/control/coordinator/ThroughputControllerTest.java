@@ -139,8 +139,8 @@ class ThroughputControllerTest {
     @Test
     void doesNotSlowARepairForTheRequestsThatItsThrottlesPrevent() {
         var controller = new ThroughputController(LiveLoad.NONE, 0, 0);
-        controller.setPreventedRate(5_000);
-        for (long timeMillis = 0; timeMillis <= 2_500; timeMillis += STEP_MILLIS) {
+        for (long timeMillis = 0; timeMillis <= 3_500; timeMillis += STEP_MILLIS) {
+            controller.setPreventedRate(timeMillis < 1_000 ? 0 : 4_600);
             double seconds = timeMillis / 1e3;
             Totals actual = new Totals(5_000, 200_000).multiply(seconds);
             controller.updateShare(new LiveLoad(10_000, 0, BASELINE.multiply(seconds), actual), 0, timeMillis);
