@@ -2,6 +2,7 @@ package dev.untaint.analysis.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.selector.Selector;
@@ -139,6 +140,20 @@ class StopChainTest {
                 .extracting(id -> Objects.requireNonNull(repair.findRemoval(id)).pass())
                 .isEqualTo(IntStream.range(0, 500).boxed().toList());
         assertThat(repair.getDecisionCount()).isLessThan(20);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the decisions of the coordinator")
+    void chainAcrossGroupsNeedsFewDecisions() {
+        Chain chain = new Chain(1, 3);
+        chain.addLinks(60, 100, 0);
+        TestRepair repair = chain.createReplay();
+
+        repair.commit();
+
+        assertThat(repair.getDecisionCount())
+                .as("the decisions of the coordinator")
+                .isLessThan(20);
     }
 
     @ParameterizedTest

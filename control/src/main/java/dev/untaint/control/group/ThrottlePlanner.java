@@ -85,7 +85,9 @@ final class ThrottlePlanner {
                 * 1e3
                 / sample.spanMillis();
         demandPerSecond = Math.max(demandPerSecond, recordedPerSecond);
-        return throttles.isEmpty() ? Throttling.NONE : new Throttling(throttles, Math.round(Math.max(0, demandPerSecond - recordedPerSecond * fraction)));
+        return throttles.isEmpty()
+                ? Throttling.NONE
+                : new Throttling(throttles, Math.round(Math.max(0, demandPerSecond - recordedPerSecond * fraction)));
     }
 
     /** Splits {@code ofHandler}, which is sorted by key, at its keys' characters until a part is a changed cohort. */

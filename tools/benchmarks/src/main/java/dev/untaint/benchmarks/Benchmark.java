@@ -389,6 +389,10 @@ public final class Benchmark implements AutoCloseable {
             BenchmarkResult.HonestRequests honest =
                     retries.run("reading the summary", _ -> repair.readHonestRequests(admin));
             progress.accept("Not verified yet: " + honest);
+            if (status.isReplay() && honest.removed() > 0) {
+                progress.accept(
+                        "Stopped requests: " + retries.run("reading the summary", _ -> repair.readStopReasons(admin)));
+            }
             return result.complete(honest, verifyRepair(verifier, status, closure));
         }
     }

@@ -79,6 +79,11 @@ public record RepairRun(RepairStatus status, Interval interval, Interval sweptIn
                 counts.required("lost").longValue());
     }
 
+    /** Returns the rows of the summary that count a replay's lost requests by handler and reason. */
+    JsonNode readStopReasons(AdminClient admin) throws InterruptedException {
+        return admin.awaitSummarySection(status.getId(), "honest_requests").required("stop_reasons");
+    }
+
     double getPlanSeconds() {
         return status.json().required("plan_seconds").asDouble();
     }
