@@ -30,6 +30,9 @@ final class ThrottlePlanner {
     /** A prefix also matches keys that the sample lacks, so it needs more evidence. */
     private static final int MIN_PREFIX_COMMANDS = 16;
 
+    /** A prefix has at least one among this many of the sample's changed requests. */
+    private static final int PREFIX_SHARE_DIVISOR = 32;
+
     /** A cohort may have one unchanged request among this many, such as one that has failed early. */
     private static final int UNCHANGED_DIVISOR = 16;
 
@@ -57,6 +60,9 @@ final class ThrottlePlanner {
                 .toList();
         List<Cohort> cohorts = new ArrayList<>();
         groupByHandler(commands).forEach(ofHandler -> collectChangedCohorts(ofHandler, cohorts));
+        // In a mostly changed handler, some narrow prefixes have only changed requests by chance.
+        long changedCount = commands.stream().filter(Command::isChanged).count();
+        cohorts.removeIf(cohort -> !cohort.isExactKey && cohort.countChanged() * PREFIX_SHARE_DIVISOR < changedCount);
         cohorts.sort(Comparator.comparingLong(Cohort::countChanged).reversed());
         cohorts.subList(Math.min(cohorts.size(), MAX_THROTTLES / 2), cohorts.size())
                 .clear();

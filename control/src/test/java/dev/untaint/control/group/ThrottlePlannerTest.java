@@ -2,6 +2,7 @@ package dev.untaint.control.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import dev.untaint.analysis.replay.job.CommandSample;
 import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.protocol.message.ControlMessage.ThrottleWindow;
@@ -56,6 +57,14 @@ class ThrottlePlannerTest {
         assertThat(planThrottles(false)).isEqualTo(Throttling.NONE);
         assertThat(planThrottles(true).throttles())
                 .containsExactly(new CommandThrottle("s", "pay", "", false, 4_000, 50));
+    }
+
+    @Test
+    void prefixWhoseRequestsAreAllChangedByChanceIsNotThrottled() {
+        var random = new SplittableRandom(1);
+        addCommands("pay", 2_000, _ -> "user" + random.nextInt(10_000), _ -> random.nextInt(6) > 0);
+
+        assertThat(planThrottles(false)).isEqualTo(Throttling.NONE);
     }
 
     @Test

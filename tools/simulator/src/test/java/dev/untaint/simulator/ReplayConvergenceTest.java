@@ -78,15 +78,41 @@ class ReplayConvergenceTest {
         assertUntaintedRequestsWereNotThrottled();
     }
 
+    @Test
+    void attemptThatTheEnginesCannotFinishBlamesNoShard() {
+        scenario.runCommand(FORGER, getEntry(-1), set(99));
+        Scenario.Hold drain =
+                scenario.holdMessages(envelope -> Scenario.isInPhase(envelope, ControlMessage.RunPhase.DRAIN));
+        startReplay();
+        drain.waitForMessage();
+        for (int index = 0; index < 70; index++) {
+            Instruction read = call(createQuery(getEntry(index - 1), GET));
+            scenario.getSimulation()
+                    .submit(USER, createCommand(getEntry(index), set(1), new Instruction.Sleep(30), read).withoutReplay());
+        }
+        scenario.runFor(20);
+        drain.release();
+
+        waitForDone(ControlMessage.ReplayBatch.class, () -> scenario.runFor(STEP_MILLIS));
+
+        assertThat(statuses.getLast().counts().taintedRequests()).isEqualTo(71);
+    }
+
     private static ServiceKey getEntry(int index) {
         return new ServiceKey(index % 2 == 0 ? A.service() : B.service(), "entry" + index);
     }
 
-    /** One client sends the links, and messages of {@code slowType} get through only at every second step. */
     private void replayUnderLoad(Class<?> slowType, IntFunction<Program> createLink) {
         while (links.size() < 40) {
             runStep(createLink);
         }
+        startReplay();
+        waitForDone(slowType, () -> runStep(createLink));
+        assertThat(statuses).anyMatch(status -> status.replayLag().isDiverging());
+    }
+
+    private void startReplay() {
+        scenario.runFor(10);
         scenario.getSimulation()
                 .getAdministrator()
                 .createRepair(
@@ -96,18 +122,21 @@ class ReplayConvergenceTest {
                         List.of(),
                         true,
                         _ -> {});
+    }
+
+    /** Messages of {@code slowType} get through only at every second step. */
+    private void waitForDone(Class<?> slowType, Runnable step) {
         long startMillis = getMillis();
         while (scenario.getCluster().getDurableState().getDoneEpoch() == 0) {
             assertThat(getMillis() - startMillis).isLessThan(MAX_REPAIR_MILLIS);
             Scenario.Hold hold = scenario.holdMessages(envelope -> slowType.isInstance(envelope.message()));
             for (int count = 0; count < 2; count++) {
-                runStep(createLink);
+                step.run();
             }
             hold.release();
             Stream.ofNullable(scenario.getCluster().getMetadataLog().findLeader())
                     .forEach(leader -> statuses.addAll(leader.getStateMachine().listStatuses()));
         }
-        assertThat(statuses).anyMatch(status -> status.replayLag().isDiverging());
         assertThat(statuses).noneMatch(status -> status.phase() == RepairStatus.Phase.BLOCKED);
     }
 
