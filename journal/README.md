@@ -46,6 +46,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [A replay as a repair](replay-protocol.md)
 - [Reports of a replay](replay-reports.md)
 - [A replay at full size](replay-scale.md)
+- [Making a replay converge](replay-convergence.md)
 - [The speed of a replay](replay-speed.md)
 - [What a handler sees in a replay](replayed-handlers.md)
 - [Resubmission](resubmission.md)

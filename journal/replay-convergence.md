@@ -45,17 +45,18 @@ Link n stops only in a pass without link n - 1, so the specification needs n pas
 
 | option | verdict |
 |---|---|
-| Remove a stopped request at once, and number the passes by causality | Not exact. Another group's rerun, in a history that was never computed, can restore the value that the next link reads. `localPassesAreTakenBackIfAnotherGroupEndsTheChain` is that case. |
+| Remove a stopped request at once, and number the passes by causality | Not exact. Another group's rerun, in a history that was never computed, can restore the value that the next link reads. |
 | Detect quiescence among the engines | It saves two of about seven messages in sequence per link. |
 | **Local passes, which the coordinator takes back if another engine had any work** | Built. Passes could already be undone. An engine may end as many as it has just had alone, from 3 to 512. |
 
 | | before | after |
 |---|---|---|
 | 2,000 links in one group, on an idle cluster | 10.6 s | 2.0 s |
-| decisions for 500 links, in `StopChainTest` | 499 | under 20 |
+| decisions for 500 links, in `StopChainTest` | one per link | under 20 |
 | 1,000 links/s in one group, with the throttle | 36 ms per link | 1.7 ms per link: 7,632 in 13 s |
 
-In both runs of the last row a missing entry ended the chain. With a minimum streak of 1, 250 random seeds had 37 decisions after local passes, and no failure. None of those was taken back, so `StopChainTest` covers that.
+In both runs of the last row the chain ended early, probably at a missing entry, and the first had a much busier machine.
+With a minimum streak of 1, 250 random seeds had 37 decisions after local passes, and no failure. None of those was taken back, so `StopChainTest` covers that.
 
 ## What stands in the way
 

@@ -2,13 +2,13 @@ package dev.untaint.control.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import dev.untaint.analysis.replay.job.CommandSample;
 import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.protocol.message.ControlMessage.ThrottleWindow;
 import dev.untaint.protocol.message.ControlMessage.Throttling;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;

@@ -88,7 +88,10 @@ class ReplayConvergenceTest {
         for (int index = 0; index < 70; index++) {
             Instruction read = call(createQuery(getEntry(index - 1), GET));
             scenario.getSimulation()
-                    .submit(USER, createCommand(getEntry(index), set(1), new Instruction.Sleep(30), read).withoutReplay());
+                    .submit(
+                            USER,
+                            createCommand(getEntry(index), set(1), new Instruction.Sleep(30), read)
+                                    .withoutReplay());
         }
         scenario.runFor(20);
         drain.release();
