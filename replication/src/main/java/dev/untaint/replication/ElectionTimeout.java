@@ -29,7 +29,7 @@ final class ElectionTimeout {
     private final DivisionProperties properties;
     private long minExtensionMillis;
     private volatile long maxExtensionMillis;
-    private boolean isLeading;
+    private boolean wasLeader;
 
     /** Ratis takes the timeout of its first election from {@code settings}, and later ones from {@code properties}. */
     ElectionTimeout(RaftProperties settings, DivisionProperties properties) {
@@ -47,16 +47,19 @@ final class ElectionTimeout {
         }
     }
 
-    /** Call it periodically. Like {@link #recordLeader}, it lowers at most one bound. */
-    synchronized void setLeading(boolean isReadyLeader) {
-        if (isReadyLeader && minExtensionMillis > 0) {
+    /** Call it periodically. A leader that is not ready may still be storing its term, so it lowers no bound. */
+    synchronized void setRole(boolean isLeader, boolean isReady) {
+        if (!isLeader) {
+            if (wasLeader) {
+                extendMaximum(minExtensionMillis);
+            }
+        } else if (isReady && minExtensionMillis > 0) {
             extendMinimum(0);
-        } else if (isReadyLeader && maxExtensionMillis != LEADER_EXTENSION_MILLIS) {
+        } else if (maxExtensionMillis < LEADER_EXTENSION_MILLIS
+                || (isReady && maxExtensionMillis > LEADER_EXTENSION_MILLIS)) {
             extendMaximum(LEADER_EXTENSION_MILLIS);
-        } else if (!isReadyLeader && isLeading) {
-            extendMaximum(minExtensionMillis);
         }
-        isLeading = isReadyLeader;
+        wasLeader = isLeader;
     }
 
     /** Call it at each sign of another leader. It restores one bound per call, since Ratis reads them in turn. */

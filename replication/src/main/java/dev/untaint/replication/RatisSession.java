@@ -211,7 +211,7 @@ final class RatisSession implements Closeable {
         if (!getInfo().isAlive() || !division.getRaftLog().isOpened()) {
             throw new IOException("the Ratis server has stopped after an error");
         }
-        electionTimeout.setLeading(getInfo().isLeaderReady());
+        electionTimeout.setRole(getInfo().isLeader(), getInfo().isLeaderReady());
         elections.checkProgress(getInfo().isCandidate(), System.nanoTime());
     }
 

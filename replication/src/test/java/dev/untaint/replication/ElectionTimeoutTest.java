@@ -47,11 +47,11 @@ class ElectionTimeoutTest {
         DivisionProperties properties = createDivisionProperties(settings);
         var timeout = new ElectionTimeout(settings, properties);
 
-        timeout.setLeading(true);
+        timeout.setRole(true, false);
         assertThat(properties.minRpcTimeoutMs()).isEqualTo(420);
         assertThat(properties.maxRpcTimeoutMs()).isEqualTo(1_520);
 
-        timeout.setLeading(false);
+        timeout.setRole(false, false);
         assertThat(properties.maxRpcTimeoutMs()).isEqualTo(520);
     }
 
