@@ -40,7 +40,7 @@ final class LeaderHealth {
     private static final long WITNESS_TIMEOUT_MILLIS = 600;
 
     /**
-     * While groups exchange messages, a leader probes one that has acknowledged nothing for this long, since a silence
+     * While groups exchange messages, a leader probes one that has sent it none for this long, since a silence
      * alone shows nothing.
      */
     private static final long EXCHANGE_MILLIS = 1_000;
@@ -49,7 +49,6 @@ final class LeaderHealth {
     private static final class ObservedLog {
         final CandidateProber prober;
         long heardMillis;
-        long acknowledgedCount;
 
         ObservedLog(CandidateProber prober, long heardMillis) {
             this.prober = prober;
@@ -164,20 +163,11 @@ final class LeaderHealth {
         }
     }
 
-    /** A new acknowledgement shows that the link works in both directions. */
-    void onExchangeMessage(int senderNodeId, ControlMessage.ExchangeMessage message) {
+    /** If only the other direction is broken, the sender hears nothing, and probes. */
+    void onExchangeMessage(int senderNodeId) {
         ObservedLog observed = observedLogs.get(NodeIds.getGroup(senderNodeId));
-        if (observed == null) {
-            return;
-        }
-        observed.prober.onBulkMessage(senderNodeId);
-        long acknowledgedCount = switch (message) {
-            case ControlMessage.ReplayBatch batch -> batch.receivedCount();
-            case ControlMessage.MembersAck acknowledgement -> acknowledgement.batchCount();
-            default -> observed.acknowledgedCount;
-        };
-        if (acknowledgedCount != observed.acknowledgedCount) {
-            observed.acknowledgedCount = acknowledgedCount;
+        if (observed != null) {
+            observed.prober.onBulkMessage(senderNodeId);
             observed.heardMillis = node.getMonotonicMillis();
         }
     }

@@ -38,8 +38,8 @@ public final class LogNodeHealth {
             case StreamMessage.Append _ -> updateReplica(node.getGroup(), health -> health.onAppend(senderId));
             case ControlMessage.GroupDirective directive ->
                 updateReplica(node.getGroup(), health -> health.onDirective(directive));
-            case ControlMessage.ExchangeMessage exchanged ->
-                updateReplica(node.getGroup(), health -> health.onExchangeMessage(senderId, exchanged));
+            case ControlMessage.ExchangeMessage _ ->
+                updateReplica(node.getGroup(), health -> health.onExchangeMessage(senderId));
             case ControlMessage.LineageEnvelope envelope ->
                 updateReplica(
                         envelope.receiverLogId(), health -> health.onWitnessMessage(senderId, envelope.senderLogId()));
