@@ -54,7 +54,7 @@ final class RevisionSender {
         }
     }
 
-    /** Returns whether the shard's revisions arise so quickly that they would fill the engine's queue if they waited. */
+    /** Returns whether the shard has so many revisions that they would fill the engine's queue if they waited. */
     boolean hasBulkRevisions(int shardId) {
         Channel channel = channels.get(shardId);
         return channel != null && channel.outputBytes >= BULK_BYTES;

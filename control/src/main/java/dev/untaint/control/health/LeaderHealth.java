@@ -136,12 +136,15 @@ final class LeaderHealth {
 
     void onProbeReply(int senderNodeId, HealthMessage.ProbeReply reply) {
         ObservedLog observed = observedLogs.get(reply.logId());
-        if (observed != null) {
+        if (observed == null) {
+            return;
+        } else if (reply.logId() == logId || reply.logId() == LogIds.METADATA || logId == LogIds.METADATA) {
             observed.prober.onReply(senderNodeId, reply);
-            if (reply.logId() != logId) {
-                replaySpeed.onPeerReply(reply);
-            }
+            return;
         }
+        // Each replica knows its own delay. Here it would keep all groups probing each other throughout an overload.
+        observed.prober.onReply(senderNodeId, reply.withoutDelay());
+        replaySpeed.onPeerReply(reply);
     }
 
     int measureReplaySpeedPercent() {

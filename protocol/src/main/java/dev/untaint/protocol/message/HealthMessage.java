@@ -18,13 +18,17 @@ public sealed interface HealthMessage extends Message {
 
     /**
      * @param delayMillis what the sender's lack of CPU time adds to a request
-     * @param cpuTestPercent the share of a core that the sender got in a recent test, if that suffices for a role; else 0
+     * @param cpuTestPercent the sender's share of a core in a recent test, if that suffices for a role; else 0
      * @param replaySpeedPercent the share of a core that its background threads get, if it leads a replay's first round
      */
     @Tag(201)
     record ProbeReply(int observerId, int logId, long delayMillis, int cpuTestPercent, int replaySpeedPercent)
             implements HealthMessage {
         public static final int UNKNOWN_PERCENT = -1;
+
+        public ProbeReply withoutDelay() {
+            return new ProbeReply(observerId, logId, 0, cpuTestPercent, replaySpeedPercent);
+        }
 
         public ProbeReply withReplaySpeed(int percent) {
             return new ProbeReply(observerId, logId, delayMillis, cpuTestPercent, percent);
