@@ -154,7 +154,7 @@ final class Convergence {
     }
 
     /**
-     * Takes the result of a round without an attempt, and returns whether further rounds can be expected to get shorter.
+     * Takes the result of a round without an attempt, and returns whether further ones are likely to get shorter.
      *
      * @param isSlow it was too long for a fence, and hardly shorter than the one before
      */

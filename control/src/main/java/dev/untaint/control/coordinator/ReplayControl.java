@@ -1,6 +1,7 @@
 package dev.untaint.control.coordinator;
 
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.repair.ReplayLag;
 import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
@@ -183,12 +184,39 @@ final class ReplayControl {
     }
 
     /** Returns the time up to which the history is replayed, or 0 if that is unknown. */
-    long findFrontierMillis(List<RunReport> reports) {
+    private long findFrontierMillis(List<RunReport> reports) {
         ReplayProgress progress = findProgress(reports);
         return progress == null ? completeMillis : Math.max(completeMillis, progress.reachedMillis());
     }
 
-    static Stream<ControlMessage.Throttling> streamThrottlings(List<RunReport> reports) {
+    /** {@code isDisturbed} means that the round has waited for a failed shard or a deployment. */
+    void recordFrontier(List<RunReport> reports, boolean isDisturbed, long nowMillis) {
+        long frontierMillis = findFrontierMillis(reports);
+        if (frontierMillis != 0) {
+            boolean isReplaying = !isDisturbed && frontierMillis < Timestamps.getTimeMillis(cutTimestamp);
+            convergence.recordFrontier(frontierMillis, isReplaying, nowMillis);
+        }
+    }
+
+    ReplayLag createLag(List<RunReport> reports, long clusterMillis) {
+        long frontierMillis = findFrontierMillis(reports);
+        return frontierMillis == 0
+                ? ReplayLag.NONE
+                : new ReplayLag(
+                        Math.max(0, clusterMillis - frontierMillis),
+                        convergence.isDiverging(),
+                        streamThrottlings(reports)
+                                .flatMap(throttling -> throttling.throttles().stream())
+                                .toList());
+    }
+
+    static long sumPreventedRates(List<RunReport> reports) {
+        return streamThrottlings(reports)
+                .mapToLong(ControlMessage.Throttling::preventedPerSecond)
+                .sum();
+    }
+
+    private static Stream<ControlMessage.Throttling> streamThrottlings(List<RunReport> reports) {
         return streamEngineReports(reports).map(EngineReport::throttling);
     }
 

@@ -1,7 +1,6 @@
 package dev.untaint.control.coordinator;
 
 import dev.untaint.model.id.Stamp;
-import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.repair.ReplayLag;
 import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
@@ -273,25 +272,16 @@ final class RunControl {
     }
 
     ReplayLag getReplayLag() {
-        List<RunReport> reports = streamReports().toList();
-        long frontierMillis = replay == null ? 0 : replay.findFrontierMillis(reports);
-        return replay == null || frontierMillis == 0
+        return replay == null
                 ? ReplayLag.NONE
-                : new ReplayLag(
-                        Math.max(0, clusterMillis.getAsLong() - frontierMillis),
-                        replay.convergence.isDiverging(),
-                        ReplayControl.streamThrottlings(reports)
-                                .flatMap(throttling -> throttling.throttles().stream())
-                                .toList());
+                : replay.createLag(streamReports().toList(), clusterMillis.getAsLong());
     }
 
     /** Returns about how many of the clients' requests the run's throttles prevent in a second. */
     long getPreventedRate() {
         return replay == null
                 ? 0
-                : ReplayControl.streamThrottlings(streamReports().toList())
-                        .mapToLong(ControlMessage.Throttling::preventedPerSecond)
-                        .sum();
+                : ReplayControl.sumPreventedRates(streamReports().toList());
     }
 
     /** The refusal of a group that has settled a round is provisional: it counts once that round is complete. */
@@ -469,14 +459,8 @@ final class RunControl {
     }
 
     private void watchConvergence(ReplayControl control, List<RunReport> reports, boolean applying, long nowMillis) {
-        long frontierMillis = control.findFrontierMillis(reports);
         boolean isDisturbed = isRoundDisturbed();
-        if (frontierMillis != 0) {
-            control.convergence.recordFrontier(
-                    frontierMillis,
-                    !isDisturbed && frontierMillis < Timestamps.getTimeMillis(control.getCutTimestamp()),
-                    nowMillis);
-        }
+        control.recordFrontier(reports, isDisturbed, nowMillis);
         if (phase == RunPhase.STAGE && !isDisturbed) {
             control.convergence.throttleIfOverdue(nowMillis - roundStartMillis, previousRoundMillis);
         }
