@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.HeapSpillFile;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.step.CallTarget;
@@ -62,6 +64,38 @@ class ReplayMemoryTest extends ReplayEngineTestBase {
         createRepair(cluster, RepairKind.REVERT).commit();
 
         assertEquals(new Value.Int(99L * REQUEST_COUNT), getValue("balance"));
+    }
+
+    @Test
+    void spillsTheValuesOfEarlierReplaysInFieldsThatItDoesNotNeed() {
+        define("writePage", step -> {
+            byte[] page = new byte[CONTENT_BYTES];
+            page[0] = (byte) getNumber(step, "rate");
+            step.put("page", new Value.Bytes(page));
+            return DONE;
+        });
+        define("forgeLimit", step -> {
+            step.put("limit", new Value.Int(7));
+            return DONE;
+        });
+        long forgedId = run("eve", "forgeLimit");
+        IntStream.range(0, REQUEST_COUNT).forEach(_ -> run("ada", "writePage"));
+        budget = new MemoryBudget(1 << 28);
+        replay().close();
+        createBudget();
+
+        new TestRepair(
+                        cluster,
+                        random,
+                        new EngineSetup(RepairKind.REPLAY, 0, List.of()),
+                        new Selector(null, 0, cluster.nowMillis, new long[] {forgedId}, null),
+                        List.of(),
+                        EngineLimits.create(BUDGET_BYTES),
+                        budget)
+                .commit();
+
+        assertEquals(Value.ABSENT, getValue("limit"));
+        assertEquals(80, ((Value.Bytes) getValue("page")).value()[0]);
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.untaint.analysis.replay.read.KeyName;
 import dev.untaint.analysis.replay.read.RecordReader;
 import dev.untaint.analysis.replay.read.RecordedValues;
 import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.analysis.trace.collection.ByteArena;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.record.Value;
@@ -68,6 +69,9 @@ public final class FieldScope {
     /** Those that have a guess. */
     final Set<ShiftedPuts> guessingFields = new LinkedHashSet<>();
 
+    /** For {@link DeferredAccesses}. */
+    final ByteArena deferredArena;
+
     private final PriorityQueue<QueueEntry> queue = new PriorityQueue<>();
     private final Map<String, String> names = new HashMap<>();
     private @Nullable ChangedLink oldestChangedLink;
@@ -77,6 +81,7 @@ public final class FieldScope {
     public FieldScope(ReplayContext context, LongPredicate isRemoved) {
         this.context = context;
         this.isRemoved = isRemoved;
+        deferredArena = new ByteArena(context.allocator);
         account = context.memory.new Account();
         records = new RecordReader(context, account);
         values = new RecordedValues(context, records);

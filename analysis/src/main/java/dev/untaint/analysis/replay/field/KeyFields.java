@@ -37,6 +37,10 @@ public final class KeyFields {
 
     public final FieldScope scope;
     private Map<String, FieldState> fields = Map.of();
+
+    /** For the fields without a state. Until it is folded, a state with only such accesses is equivalent to none. */
+    private Map<String, DeferredAccesses> deferredFields = Map.of();
+
     private Map<RevisedField, StepOrder> revisedOrders = Map.of();
     private @Nullable KeyScans scans;
     private @Nullable KeyVersions versions;
@@ -104,7 +108,12 @@ public final class KeyFields {
 
     private void setAccess(String field, StepSite site, @Nullable Access access, boolean isBase) {
         scope.workCount++;
-        if (isBase) {
+        if (isBase && !fields.containsKey(field)) {
+            deferredFields = deferredFields.isEmpty() ? new LinkedHashMap<>(2) : deferredFields;
+            deferredFields
+                    .computeIfAbsent(scope.internName(field), _ -> new DeferredAccesses(scope))
+                    .add(site, access);
+        } else if (isBase) {
             getField(field).setBaseAccess(site, access);
         } else {
             getField(field).setAccess(site, access);
@@ -324,6 +333,7 @@ public final class KeyFields {
 
     private Map<String, DirtyValue> findDirtyValues(StepSite site, Set<String> recordedFields) {
         if (scope.context.earlier.hasRepairAfter(site.order().epoch())) {
+            List.copyOf(deferredFields.keySet()).forEach(this::getField);
             recordedFields.forEach(this::getField);
         }
         Map<String, DirtyValue> dirtyValues = new LinkedHashMap<>();
@@ -431,6 +441,10 @@ public final class KeyFields {
                 fields.put(state.name, state);
             }
             scope.byteCount += FieldState.BYTES + field.length();
+            DeferredAccesses deferred = deferredFields.isEmpty() ? null : deferredFields.remove(field);
+            if (deferred != null) {
+                deferred.moveTo(state);
+            }
         }
         return state;
     }
