@@ -99,6 +99,9 @@ final class TestRepair {
     final List<ReplayProgress> progressReports = new ArrayList<>();
     long taskCount;
 
+    /** The calls of an engine that have ended at their limit of work. */
+    long unfinishedCallCount;
+
     @Nullable EngineFaults faults;
 
     long recoveryCount;
@@ -301,6 +304,7 @@ final class TestRepair {
                 takeSome(group.results),
                 random.nextBoolean() ? List.of(0, 1, 2) : List.of(),
                 new EngineView(groups.stream().map(other -> other.engineId).toList(), releasesMessages)));
+        unfinishedCallCount += group.output.runnable() ? 1 : 0;
         refusal = group.output.refusal();
         group.isRecovering = group.output.recovery().isRecovering();
         Optional.ofNullable(group.output.progress()).ifPresent(progressReports::add);

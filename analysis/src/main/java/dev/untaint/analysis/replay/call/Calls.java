@@ -237,6 +237,9 @@ public final class Calls {
                 data.missCount = 0;
             } else if (call.deferred) {
                 continue;
+            } else if (scope.store.getData(call).awaitsCorrection()) {
+                packOldCalls(null);
+                continue;
             } else {
                 suspectCount++;
             }

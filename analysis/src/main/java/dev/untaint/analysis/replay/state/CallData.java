@@ -422,6 +422,14 @@ public final class CallData {
         }
     }
 
+    /**
+     * Returns whether no execution is valid, and a callee's report will cause the next evaluation. An earlier one
+     * could repeat without end, since the call's predicted steps may see a difference that its own walks cause.
+     */
+    public boolean awaitsCorrection() {
+        return invalid && awaitedCount > 0;
+    }
+
     /** Returns whether the call is sure to be evaluated again, so that it is encoded only if memory is short. */
     boolean isUnsettled() {
         return invalid || executing || speculative || call.queued || awaitedCount > 0 || hasOutdatedChoice();
