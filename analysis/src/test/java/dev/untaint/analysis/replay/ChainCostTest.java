@@ -120,6 +120,26 @@ class ChainCostTest extends ReplayCaseTestBase {
         assertCostPerLink(row);
     }
 
+    /** Each link also updates a sum in one step. Independent requests keep the time window's lead wide. */
+    @ParameterizedTest
+    @CsvSource("s1, 3, 30, 85, 11")
+    void replaysChainThatFeedsAnotherChain(ArgumentsAccessor row) {
+        define("price", (step, _) -> setNumber(step, "price", getNumber(step, "rate")));
+        define("store", (step, locals) -> {
+            setNumber(step, "sum", getNumber(step, "sum") + Long.parseLong(locals.input));
+            return setNumber(step, "rate", Long.parseLong(locals.input));
+        });
+        define(
+                "order",
+                (_, _) -> callKey("k", "get", "rate"),
+                (step, _) -> callKey("k", "store", factor * getReply(step) % MODULUS),
+                (_, _) -> DONE);
+        IntStream.range(0, 8 * LINK_COUNT).forEach(_ -> runRequest("k", "price", ""));
+        runLinks(row, index -> runRequest("order" + index, "order", ""));
+
+        assertCostPerLink(row);
+    }
+
     /** The last column says whether the calls are new. */
     @ParameterizedTest
     @CsvSource({

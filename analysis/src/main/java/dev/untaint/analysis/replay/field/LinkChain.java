@@ -13,6 +13,11 @@ final class LinkChain {
     private static final int MAX_FOLLOWERS = 1_024;
     private static final int MAX_FOLLOWER_BYTES = 1 << 20;
 
+    /** Each link pays for this many further runs as a follower. */
+    private static final int CREDIT_PER_LINK = 8;
+
+    private static final int MIN_STREAK = 8;
+
     private final FieldState field;
     private int followerCount;
 
@@ -26,6 +31,17 @@ final class LinkChain {
     private @Nullable FieldNode lastInvalidLink;
 
     private @Nullable Batch batch;
+
+    /** The number of followers that batches before the frontier may still have. */
+    private long credit;
+
+    /** The batches since the last one that has gone back to an earlier link. */
+    private long streak;
+
+    /** After a streak of this length, batches need no credit. It doubles whenever such batches are rolled back. */
+    private long requiredStreak = MIN_STREAK;
+
+    private boolean hasExceededCredit;
 
     /**
      * A link before the frontier, with its followers.
@@ -55,6 +71,7 @@ final class LinkChain {
             int maxCount = continuesChain ? 2 * followerCount + 1 : 0;
             FieldNode last = addFollowers(link, field.scope.maxSpeculatedTimestamp, maxCount);
             followerCount = countSteps(link, last);
+            credit += CREDIT_PER_LINK * (followerCount + 1L);
             frontier = last.order;
             frontierLink = link;
         }
@@ -75,12 +92,33 @@ final class LinkChain {
         FieldNode link = field.findNode(site);
         if (link == null || !isLink(link.access) || findRunningBatch(link.order) != null) {
             return;
-        } else if (link.order.isBefore(frontier)) {
-            int maxCount = Math.max(link.equals(frontierLink) ? followerCount : 0, computeBatchSize(link));
-            StepOrder last = addFollowers(link, frontier.timestamp(), maxCount).order;
-            batch = new Batch(link, site.owner(), field.scope.outputNumber, maxCount, last, findChainEnd(link));
+        }
+        updateStreak(link);
+        if (link.order.isBefore(frontier)) {
+            int firstRunCount = link.equals(frontierLink) ? followerCount : 0;
+            int maxCount = Math.max(firstRunCount, limitBatchSize(computeBatchSize(link)));
+            FieldNode last = addFollowers(link, frontier.timestamp(), maxCount);
+            int repeatedCount = Math.max(0, countSteps(link, last) - firstRunCount);
+            hasExceededCredit |= repeatedCount > credit;
+            credit = Math.max(0, credit - repeatedCount);
+            batch = new Batch(link, site.owner(), field.scope.outputNumber, maxCount, last.order, findChainEnd(link));
         }
         lastInvalidLink = link;
+    }
+
+    private void updateStreak(FieldNode link) {
+        if (lastInvalidLink == null || lastInvalidLink.order.isBefore(link.order)) {
+            streak++;
+        } else {
+            requiredStreak *= hasExceededCredit ? 2 : 1;
+            hasExceededCredit = false;
+            streak = 0;
+        }
+    }
+
+    /** If the links' inputs come from a slower chain, each of those would send large batches through all later links. */
+    private int limitBatchSize(int size) {
+        return streak > requiredStreak ? size : (int) Math.min(size, credit);
     }
 
     /** Returns the outstanding batch on which a step with {@code order} depends, or null. */
