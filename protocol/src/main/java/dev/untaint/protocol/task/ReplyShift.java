@@ -69,6 +69,9 @@ public record ReplyShift(int inputIndex, int replyIndex, long inputNumber) {
     }
 
     private static List<Token> listTokens(byte[] text) {
+        if (!isText(text)) {
+            return List.of();
+        }
         List<Token> tokens = new ArrayList<>();
         for (int start = 0; start < Math.min(text.length, MAX_BYTES) && tokens.size() < MAX_NUMBERS; start++) {
             int end = start;
@@ -83,5 +86,15 @@ public record ReplyShift(int inputIndex, int replyIndex, long inputNumber) {
             start = end;
         }
         return tokens;
+    }
+
+    /** In binary data a digit is a coincidence, and another in its position may not decode. */
+    private static boolean isText(byte[] bytes) {
+        for (int index = 0; index < Math.min(bytes.length, MAX_BYTES); index++) {
+            if (bytes[index] >= 0 && bytes[index] < '\t') {
+                return false;
+            }
+        }
+        return true;
     }
 }
