@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The window moves forward in <b>slices</b> of about equal work, and other engines may be a few slices ahead.
  * No slice starts while many calls wait for a message or an executor. While
- * most executions are repetitions, which an executor's carried writes can multiply, this engine folds only up to the <b>lead</b> after the oldest unfinished work of all
+ * most executions are repetitions, this engine folds only up to the <b>lead</b> after the oldest unfinished work of all
  * engines. No limit precedes its engine's oldest work, so the engine that is furthest behind can always go on.
  */
 final class TimeWindow {
@@ -115,7 +115,7 @@ final class TimeWindow {
         }
     }
 
-    /** Takes the engine's totals: all executions, and the repetitions of calls that had run again in the same generation. */
+    /** Takes the engine's totals: all executions, and those that repeat a rerun of the same generation. */
     void adaptLead(long executionCount, long repetitionCount) {
         long executions = executionCount - sampledExecutions;
         long repetitions = repetitionCount - sampledRepetitions;

@@ -32,7 +32,7 @@ public record ReplyShift(int inputIndex, int replyIndex, long inputNumber) {
         return listTokens(text).stream().mapToLong(Token::value).toArray();
     }
 
-    /** Returns the shift that turns the first reply into the second, or null. Inputs are their {@link #parseNumbers}. */
+    /** Returns the shift that turns the first reply into the second, or null. An input is its integers. */
     public static @Nullable ReplyShift findShift(
             long[] firstInput, RecordedOutput firstReply, long[] secondInput, RecordedOutput secondReply) {
         if (firstReply.outcome() != Outcome.OK || secondReply.outcome() != Outcome.OK) {

@@ -116,7 +116,7 @@ final class LinkChain {
         }
     }
 
-    /** If the links' inputs come from a slower chain, each of those would send large batches through all later links. */
+    /** If a slower chain gives the links their inputs, each would send large batches through all later links. */
     private int limitBatchSize(int size) {
         return streak > requiredStreak ? size : (int) Math.min(size, credit);
     }
