@@ -1,14 +1,16 @@
 package dev.untaint.analysis.replay;
 
+import com.github.luben.zstd.Zstd;
 import dev.untaint.analysis.trace.collection.ByteArena;
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.ObjIntConsumer;
 
-/** An append-only sequence of encoded messages, in chunks that may spill to disk. Not thread-safe. */
+/** An append-only sequence of encoded messages, in compressed chunks that may spill to disk. Not thread-safe. */
 final class MessageLog {
-    private static final int CHUNK_BYTES = 8 << 10;
+    private static final int CHUNK_BYTES = 16 << 10;
+    private static final int COMPRESSION_LEVEL = 1;
 
     private final ByteArena arena;
     private final LongArrayList chunkAddresses = new LongArrayList();
@@ -27,7 +29,8 @@ final class MessageLog {
     }
 
     private void closeChunk() {
-        chunkAddresses.add(arena.add(tail.getArray(), tail.size()));
+        byte[] frame = Zstd.compress(tail.toByteArray(), COMPRESSION_LEVEL);
+        chunkAddresses.add(arena.add(frame, frame.length));
         if (tail.getArray().length > 4 * CHUNK_BYTES) {
             tail = new ByteWriter();
         }
@@ -52,7 +55,8 @@ final class MessageLog {
             if (chunkIndex == chunkAddresses.size()) {
                 closeChunk();
             }
-            var reader = new ByteReader(arena.getBytes(chunkAddresses.getLong(chunkIndex++)));
+            byte[] frame = arena.getBytes(chunkAddresses.getLong(chunkIndex++));
+            var reader = new ByteReader(Zstd.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame))));
             while (reader.hasRemaining()) {
                 int slot = reader.readByte();
                 visitor.accept(reader.readBytes(), slot);
