@@ -39,6 +39,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [The replay engine](replay-engine.md)
 - [An aborted child whose sender has expired](replay-expired-sender.md)
 - [A replay during a deployment](replay-during-deployments.md)
+- [Keeping a replay's progress](replay-failover.md)
 - [New children in a replay](replay-new-children.md)
 - [The oracle of a replay](replay-oracle.md)
 - [Porting replay together with four redesigns](replay-port.md)

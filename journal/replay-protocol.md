@@ -14,7 +14,7 @@ history. Each of those breaks an assumption of the removal's protocol. Options w
 Feeds are read from those records, and not from the engine. That sends each clean value to its shard twice. In return, the code that runs after a failover also runs in every replay.
 
 The first design restarted nothing but a failed leader's engine. But its peers hold calls and replies that it has sent, and that its successor may never send or retract. So all engines
-start again. **A replay therefore needs leaders that last for a whole run, which a removal does not.**
+start again. [Successors](replay-failover.md) have since lifted that.
 
 ## Children that run after the commit
 
