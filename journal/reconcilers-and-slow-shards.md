@@ -27,13 +27,25 @@ A scratch program isolated that shard: a real `Shard`, RocksDB and handlers in a
 
 [The bug's entry](bugs/reconcilers-hold-calls.md) has the causes. The changes within a row were not timed one by one.
 
+The benchmark itself ran with 12 services, 2,000 requests/s and a generated history, on 16 cores that it shared. Each row is one verified run. The busiest event loop got only 0.23 to 0.39 of a core,
+and the plan, which these changes do not touch, took 2.6 to 10.6 s. So these runs **show neither goal**: 0.7 times the seconds, and a hold of 250 ms. The old holds leave out the calls that arrived after the activation.
+
+| pair | code | plan, s | from the commit to `done`, s | busiest event loop in that time, CPU s | longest hold, ms |
+|---|---|---|---|---|---|
+| 1 | `f9106a07` | 8.3 | 3.2 | 0.96 | 1,657 |
+| | new | 10.6 | 2.9 | 0.80 | 1,086 |
+| 2 | `f9106a07` | 4.0 | 2.0 | 0.74 | 349 |
+| | new | 3.1 | 1.6 | 0.57 | 332 |
+| 3, with four times the queries on that shard | `f9106a07` | 8.7 | 2.9 | 0.94 | 2,524 |
+| | new | 2.6 | 2.7 | 0.71 | 1,200 |
+
 **Wrong guesses.**
 
 - That the digests of payloads had added a cost. A removal computes none, since it has no emit to match, and `76ec455c` was no faster. A replay's digests were not timed.
 - That most of the time is cold code. Warm, a reconciler costs the event loop 30 to 35 µs, and cold 33.
 
 **What stands in the way.** The rest is flat: encoding three records takes 16% of the event loop, the virtual thread 10%, and the child's outbox entry, delivery and completion 20%. A reconciler appends 575 bytes.
-So `done` still needs about 0.45 s per 12,600 reconcilers on one shard, and under steady traffic the slowest call waits for about a quarter of that.
+So `done` still needs about 0.45 s per 12,600 reconcilers on one shard, and under steady traffic the slowest call waits for a quarter to half of that, and for longer if the shard lacks CPU.
 
 | option | verdict |
 |---|---|
@@ -51,7 +63,8 @@ Accepting a response from just before the round was rejected. The round's length
 
 ## A replay with a slow shard
 
-Simulated milliseconds, with two shards and 20 commands/s on each. Messages to the shard without forged values take longer. A removal holds the other shard for 10 to 13 ms from 250 ms on, since it [fences a slow shard first](slow-shard-fence.md).
+Simulated milliseconds, with two shards and 20 commands/s on each. Messages to the shard without forged values take longer.
+A removal holds the other shard for 10 to 13 ms from 250 ms on, since it [fences a slow shard first](slow-shard-fence.md).
 
 | delay | done, before | after | staging rounds, before | after | hold, before | after |
 |---|---|---|---|---|---|---|
@@ -68,10 +81,12 @@ at 250 ms the replay now ends after 51 s, and before it had not after 200 s; at 
 
 | time | obstacle |
 |---|---|
-| the hold | A removal needs one response of the slowest shard, and a second if that gets a compensation. A replay needs two. An early drain would not help: requests of other shards call the slow one. A bound that is independent of shards needs a fence in the log leaders, which is a second protocol. |
+| the hold | A removal needs one response of the slowest shard, and a second if that gets a compensation. A replay needs two. A bound that is independent of shards needs a second protocol. |
 | rounds | Ending a round without its slow shards was not built. The rule needs two rounds that wait for them, so their number would stay the same. |
-| the creation, 0.4 s | It is an HTTP call to every group's leader for its newest request, and two commits. On the busy machine it took 0.17 to 0.72 s, and later creations were hardly faster than the first. Its parts could not be separated there. |
+| the creation, 0.4 s | It is an HTTP call to every group's leader for its newest request, and two commits. On the busy machine it took 0.17 to 0.72 s, and later creations were hardly faster than the first. |
 | from the commit to `done`, 1 s | `done` promises that every shard has activated, so it waits for the slowest once more. |
+
+That protocol would fence the log leaders instead of the shards. An early drain of slow shards would not help a replay, since the requests of other shards call them.
 
 ## Tracing on followers
 

@@ -10,7 +10,8 @@ Refusing commands cannot slow down a release.
 The same mistake was in released children, in reconcilers' children, and in whatever those send and emit on other shards, which then also throttled the sender. The effects of a lifted containment and those that a new owner
 recovers refused nothing, but were first in their queue, so each live effect waited for all of them.
 
-**Fix.** An entry that no current command paces is **bulk** (`DispatchQueue`): one that was released, held by a containment or a restore, or overdue at a recovery, and all that such a child request causes. Deliveries and calls carry that flag.
+**Fix.** An entry that no current command paces is **bulk** (`DispatchQueue`): one that was released, held by a containment or a restore, or overdue at a recovery, and all that such a child request causes.
+Deliveries and calls carry that flag.
 Bulk entries have a second queue per effect type or receiver, which spills like the first, and are no backlog. While both queues are due, every eighth attempt or delivery is bulk.
 
 A reconciler's children are no backlog either, but stay in the live queue, so that a later child cannot overtake a booking.
