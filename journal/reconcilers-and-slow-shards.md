@@ -95,7 +95,7 @@ It was not attempted again. [The prototype](removal-speed.md#redesigns) that gav
 
 | design | gain | needs |
 |---|---|---|
-| The one tracer runs on a follower | It gets 3.2 idle cores instead of about 2, by the full-size run's shares. | `TraceInput` and `TraceOutput` as messages. The follower waits until it has applied the round's end offset. The leader's lookups of members become asynchronous. |
+| The one tracer runs on a follower | It gets 3.2 idle cores instead of about 2, by the full-size run's shares. | `TraceInput` and `TraceOutput` as messages. The follower awaits the round's end offset. Member lookups become asynchronous. |
 | Each replica traces the keys of a third of the shards | Up to 2.4 | The above, and three times as many participants in `MemberExchange`, each of which holds all members. |
 
 Both would trace only round 1 elsewhere, since a fenced round must not wait for a follower. But a tracer's folds are in its memory, and cannot be handed over, so the leader would fold all again or the follower stays in the fence.
