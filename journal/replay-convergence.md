@@ -58,6 +58,11 @@ Link n stops only in a pass without link n - 1, so the specification needs n pas
 In both runs of the last row the chain ended early, probably at a missing entry, and the first had a much busier machine.
 With a minimum streak of 1, 250 random seeds had 37 decisions after local passes, and no failure. None of those was taken back, so `StopChainTest` covers that.
 
+## The 72 lost requests
+
+The [full-size replay](full-size.md) did not record why it lost them. Two verified replays of `small.yaml` with a generated history lost none, of 11,835 and of 11,992 reruns.
+The second had 1,100 requests/s on saturated cores, and a command p99 of 1.5 s. So the reasons are still unknown. `bench` now prints them by handler.
+
 ## What stands in the way
 
 - A link that crosses groups costs about five messages in sequence, and two for its decision: 25 ms in the run above. Only the throttle ends such a chain, after up to twice the time of its backlog.
