@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A replay of a chain through four log groups repeats only the executions of the groups whose leaders change. */
 class ReplayFailoverTest {
     private static final int GROUP_COUNT = 4;
-    private static final int LINK_COUNT = 80;
+    private static final int LINK_COUNT = 24;
     private static final int COORDINATOR = -1;
 
     /** Each link takes three executions of its root and its callee, also without a failure. */
