@@ -54,13 +54,49 @@ One more run of each kind had a load average of 165 to 193 on 32 cores, and **mi
 | silent cut | 3.1 s | 4.1 s |
 | kill | 3.9 s | 7.2 s |
 
-A new leader could count the leases from its last contact with its predecessor, which would save about 0.6 s. That was not built. It changes the argument that excludes a second owner,
-and the live owners need most of that time to find the new leader.
+## The election counts towards the lease
+
+An owner's lease ends 1 s after it created its last acknowledged append. That append was committed, so the new leader has it, and received it after its creation.
+So the new leader may count 1.3 s from when it last received or proposed any command (`ReplicatedLog.getCommandAgeMillis`). A replica that has restarted counts from its start.
+
+The owner's silence counts from the same time, but it gets at least 500 ms of the new term, and any message of it cancels that head start. Its standby must reach the new leader in those 500 ms, and then waits at least 250 ms.
+The rule for mass failures is evaluated before the first offer, and not at the start of the term, when every owner is still silent.
+
+A caller also takes a failure domain as silent if one request to it is unanswered for 150 ms, and none of its processes has sent anything meanwhile. It then probes before each command's call to that domain.
+
+`medium.yaml` ran with 18 services of two shards, 100,000 commands and 3,000 requests/s, on 16 cores of a saturated machine. The zone had the coordinator and one of two leaders. One run each, all verified.
+The ratio depends on the repair's length, so compare the **lost seconds**: that length times the share of the requests that were late or failed.
+
+| | killed, before | after | stopped with SIGSTOP, before | after |
+|---|---|---|---|---|
+| takeovers in the new leader's group, s after its election | 1.41 | 0.55-0.59 | 1.35 | 0.68 |
+| the same, s after those of the other group | 0.54 | 0.06-0.10 | 0.76 | 0 |
+| median wait of the first queries after the fault, s | 2.5 | 1.8 | 2.2 | 1.8 |
+| commands that failed with 500 | 101 | 42 | 143 | 54 |
+| requests without a response | 214 | 154 | 517 | 515 |
+| repair, s | 10.3 | 6.9 | 9.9 | 9.3 |
+| throughput ratio | 0.74 | 0.85 | 0.88 | 0.91 |
+| lost seconds | 2.7 | 1.05 | 1.17 | 0.87 |
+
+The first run had the busiest machine, which also extended its leases, so the first two columns overstate the gain. In the last two, the request that created the repair waited 6 s for a stopped node, which flatters both ratios.
+In the simulator, with an election after 700 ms, all shards are served within 1.6 s, against 2.0 and 2.1 s.
+
+What remains is the lease, and 0.4 s from the takeovers until the backlog has been served. At about one lost second, a repair must last 3.3 s for a ratio of 0.70.
+
+| option | result |
+|---|---|
+| End the lease when the owner's connection is reset. | Unsafe. A firewall can reset one side only. |
+| Start the election when the leader's connection is reset. | Not built. An election within 800 ms is now hidden by the lease, and a silent zone resets nothing. |
+| A shorter lease. | Not built. Queries would stop during each election, and each long collection would be a failover. |
+| Repeat a command's call at the new owner, if the stream's last timestamp precedes the call. | Not built. The lost attempt can have made calls, whose reads are recorded under the same path. |
+
+200 random seeds missed a planted violation that always took the full 800 ms. `ZoneFailoverTimeTest` catches it, by an owner that is cut off at the instant of an election.
 
 ## Left
 
-- With two replicas left, a stall of half a second in either ends the term. At a load average of 109, one such second election made a run's outage 6.8 s.
-- A command's first call to a silent owner is lost, since each caller learns of the silence by itself.
+- Requests that a client has sent to a silent gateway get no response. Only the client can bound that. The benchmark turns away after 500 ms, and waits 30 s for those.
+- An admin client waits 6 s for a silent node that it has connected to.
+- The commands that a caller sends to a silent zone in its first 150 to 200 ms are lost.
 - Each service orders its standbys alike, so the shards of one lost host can go to few hosts.
 - With more than three zones, leaders are spread only within each group's three.
 - A whole zone's replacements start one per round, and then all copy at the same time.

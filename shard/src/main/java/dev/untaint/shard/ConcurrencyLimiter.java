@@ -106,8 +106,8 @@ final class ConcurrencyLimiter {
     }
 
     /**
-     * Lowers a limit whose target may include a queue, until requests have run without one. That costs a handler that is
-     * slow by nature some throughput, so each probe in vain doubles the number of calls that are ignored.
+     * Lowers a limit whose target may include a queue, until requests have run without one. That costs a handler that
+     * is slow by nature some throughput, so each probe in vain doubles the number of calls that are ignored.
      */
     void probeBaseline() {
         if (probe == null

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes of a shard: calls, health and counters. Requests are decoded and responses encoded on the event loop of the
- * connections, and only the backend runs on that of the shard. So a refusal costs the shard little: see
+ * The routes of a shard: calls, health and counters. Requests are decoded and responses encoded on the event loop of
+ * the connections, and only the backend runs on that of the shard. So a refusal costs the shard little: see
  * journal/backpressure.md.
  */
 public final class Ingress implements RequestHandler {
