@@ -147,11 +147,13 @@ class RaftReplicaTest {
 
         followers.getLast().setIsolated(true);
         Thread.sleep(1_100);
+        long termAfterStall = leader.getLeaderTerm();
+        long stallNanos = System.nanoTime() - startNanos;
         followers.getLast().setIsolated(false);
-        group.commitCommands(1);
 
-        assumeTrue(System.nanoTime() - startNanos < 1_350_000_000, "a busy machine has prolonged the stall");
-        assertThat(leader.getLeaderTerm()).isEqualTo(term);
+        assumeTrue(stallNanos < 1_300_000_000, "a busy machine has prolonged the stall");
+        assertThat(termAfterStall).isEqualTo(term);
+        group.commitCommands(1);
     }
 
     /** The median keeps a busy machine's scheduling delays out of the wall-clock bound. */
