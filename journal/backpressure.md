@@ -79,3 +79,29 @@ A prototype served the connections on a second event loop, and passed requests a
 
 That is not conclusive, and it adds two wake-ups to every request. So it was not adopted, and needs runs on an idle machine.
 A later run with one loop kept 76% of 5,058 requests/s, at a load average of over 100.
+
+### Adopted later, and the goal is still not met reliably
+
+A profile of the one loop under overload had 25% of its time in handlers' steps, 20% in `send`, and 12% in accepting and evicting connections.
+With the default options, young collections took up to another 45% of the time: the young generation grows only in a full collection, and the first came after 512 MiB.
+
+So the connections now have their own loop (`LoopHandoff`), and `SerialHeapLimiter` brings that collection forward. The shard's loop then spends 65% of its time in steps. The two changes were not measured apart.
+
+The runs had 16 cores, at load averages of 55 to 130 on 32. The capacity is measured before the overload, so other work moves the ratio both ways.
+
+| version | capacity/s | goodput/s | ratio |
+|---|---|---|---|
+| one loop | 3,986; 4,404; 4,649 | 3,820; 5,330; 2,930 | 96%; 121%; 63% |
+| two loops, one batch per turn | 5,298 | 5,510 | 104% |
+| **two loops, batches of 32** | 6,119; 5,570; 6,227; 7,636 | 6,120; 5,000; 5,600; 5,120 | 100%; 90%; 90%; 67% |
+| the same, with up to 2,500 accepts per turn instead of 64 | 10,110 | 4,900 | 48% |
+
+The median goodput rose from 3,800 to 5,400 requests/s, but so did the capacity, and with it the offered load. The last row had the quietest machine, so its 48% may be the ratio of the adopted version there too.
+
+**What stands in the way.** The generator opens a connection whenever none is idle, up to 15,000, and the shard's limit was 10,000: half of its file descriptors. Within 2 s that limit is reached, and each accept evicts a connection that is in use.
+The kernel's accept queue overflows about every 3 s, and the generator's blocking connect then stops all its load for a second. Its catching up causes the next overflow.
+With 10,000 connections a request costs the HTTP loop about 45 µs, against 26 with 256, and collections stop both loops for 30% of the time. So that loop is now the limit, at about the generator's own speed.
+
+**Wrong guess:** that faster accepts would end the overflows. They moved 29% of the loop's time into accepts and evictions, and left 12% for reading.
+
+Not tried: refusing on the HTTP loop itself, several HTTP loops with shared budgets, and a target latency below 200 ms, which would leave the collector less to copy.
