@@ -49,6 +49,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [A replay at full size](replay-scale.md)
 - [Making a replay converge](replay-convergence.md)
 - [The speed of a replay](replay-speed.md)
+- [Replaying dependent chains](dependent-chains.md)
 - [What a handler sees in a replay](replayed-handlers.md)
 - [Resubmission](resubmission.md)
 - [Replay and speed work that was not released](unreleased-replay.md)

@@ -50,7 +50,7 @@ A chain of 1,000 links, each of which reads in one call and writes in another, n
 | **a lead over the oldest unfinished work of all groups** | 5,069 |
 
 A handler is not kept between tasks, so a loop of n new calls took n tasks and quadratic time: 53 s for 1,000 on a cluster. `ReplyGuesser` makes that 25 tasks if the replies
-are equal. It does not guess after unequal replies: if each input depended on the previous reply, every guessed call would run again in every task. Such a loop is still quadratic.
+are equal. It does not guess after unequal replies: if each input depended on the previous reply, every guessed call would run again in every task. [A later entry](dependent-chains.md) predicts running totals.
 
 ## Defects
 

@@ -2,11 +2,13 @@ package dev.untaint.analysis.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -166,6 +168,28 @@ class ChainCostTest extends ReplayCaseTestBase {
         runRequest("account", "batch", "");
 
         assertCostPerLink(row);
+    }
+
+    /** The handler starts again for each reply that nothing predicts. */
+    @Test
+    @ExpectedFailure(message = "the handler's steps")
+    void runsFewStepsForUnpredictableReplies() {
+        int callCount = 100;
+        int[] totalStepCount = {0};
+        cluster.code.handlers.put("batch", _ -> {
+            int[] stepCount = {0};
+            return step -> {
+                totalStepCount[0]++;
+                return ++stepCount[0] > callCount
+                        ? DONE
+                        : callKey("k", "apply", stepCount[0] == 1 ? 0 : getReply(step));
+            };
+        });
+        factor = 3;
+        runRequest("account", "batch", "");
+        createReplay().commit();
+
+        assertThat(totalStepCount[0]).as("the handler's steps").isLessThan(20 * callCount);
     }
 
     /** Each leaf is a link. */
