@@ -35,6 +35,7 @@ One entry per design decision: the problem, each option that was tried with its 
 
 - [Replays in the benchmark](replay-benchmark.md)
 - [Verifying a replay in slices](replay-verification.md)
+- [The CPU of a first replay](replay-cpu.md)
 - [Defects of the first replay engine](replay-engine-defects.md)
 - [The replay engine](replay-engine.md)
 - [An aborted child whose sender has expired](replay-expired-sender.md)

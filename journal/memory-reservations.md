@@ -59,7 +59,7 @@ With 512 MiB, a shard paired 600,000 effects of one key, in a replay of 57 s.
 ## What is left
 
 - **Each replay needs memory for the earlier replays of its keys.** Their revisions now spill. But `CallStore.loadRevisions` still creates every revised call of a key, and places its steps in the nodes of all its fields, with their values.
-  So a containment of 240 small requests needed over 512 MiB for values of 900 KB in a field that it never reads. Placing base steps by field, when a fold first needs that field, would end this. Superseded revisions stay in the arena, which frees nothing.
+  So a containment of 240 small requests needed over 512 MiB for values of 900 KB in a field that it never reads. [That is fixed](bugs/replay-needs-values-of-unrelated-fields.md) for such a field. Superseded revisions stay in the arena, which frees nothing.
 - Chunks with payloads of 8 MB are staged at a few MB/s, also with 4 GiB. Probably `SendWindow` repeats them, since its 300 ms ignore their size.
 - A field's nodes keep their values on the heap. `Value.Bytes` would need a form that refers to a record or to the arena.
 - A removal that reaches back before a replay's commit runs on the engine, at 2.8 KB per member.

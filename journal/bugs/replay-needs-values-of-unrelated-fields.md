@@ -14,4 +14,5 @@ for a change, for a read from before that replay, or for such a `get_all`. Until
 **What is left.** A field that the repair reads or changes still has all those values on the heap. That needs a `Value.Bytes` that refers to a record or to the arena, which was not tried.
 Each revised call of a key is still decoded, and keeps about 220 bytes.
 
-**Test.** `ReplayMemoryTest.spillsTheValuesOfEarlierReplaysInFieldsThatItDoesNotNeed`, which is refused for its budget without the fix. Every random run with a repair after a replay uses the deferral.
+**Test.** `ReplayMemoryTest.spillsTheValuesOfEarlierReplaysInFieldsThatItDoesNotNeed`, which is refused for its budget without the fix.
+A planted violation, in which a `get_all` ignores the deferred fields, escaped `ReplayPropertyTest`, so `scanSeesAFieldThatOnlyAnEarlierReplayHasWritten` covers that.

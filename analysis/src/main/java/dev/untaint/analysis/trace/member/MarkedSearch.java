@@ -241,7 +241,7 @@ public final class MarkedSearch {
         }
     }
 
-    /** Returns false if {@link #checkStep} would ignore {@code step}, unless that has a cause. Any thread may call it. */
+    /** Returns false if {@link #checkStep} ignores {@code step}, unless that has a cause. Any thread may call. */
     public boolean mayMark(RecordView step) {
         return !context.job.frozen() && hasSelectedPrincipal(step);
     }
