@@ -8,7 +8,7 @@ cluster:
   # The optimizing compilers of 108 processes would take more CPU than the replay, and full collections cause elections.
   service_jvm_options: [-Xms384m, -Xmx384m, -Xmn16m, -XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1,
     -XX:ActiveProcessorCount=1]
-  log_jvm_options: [-Duntaint.scrubDelaySeconds=3600, -Xms1g, -Xmx1g, -Xmn16m, -XX:MaxTenuringThreshold=1,
+  log_jvm_options: [-Duntaint.scrubDelaySeconds=3600, -Xms3g, -Xmx3g, -Xmn16m, -XX:MaxTenuringThreshold=1,
     -XX:+UseSerialGC, -XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1, -XX:ActiveProcessorCount=1]
 population:
   sellers: 4000

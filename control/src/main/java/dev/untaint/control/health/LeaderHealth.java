@@ -45,6 +45,9 @@ final class LeaderHealth {
      */
     private static final long EXCHANGE_MILLIS = 1_000;
 
+    /** Most pairs of engines may have nothing to exchange throughout a long replay, so a reply counts for this long. */
+    private static final long REPLAY_REPLY_MILLIS = 4_000;
+
     /** Another log, or the own one, as this leader observes it. */
     private static final class ObservedLog {
         final CandidateProber prober;
@@ -77,6 +80,7 @@ final class LeaderHealth {
     private long exchangeStartMillis = Long.MAX_VALUE;
     private RepairWork repairWork = RepairWork.UNKNOWN;
     private boolean isYielding;
+    private boolean isReplaying;
 
     LeaderHealth(LogNodeContext node, int logId, ReplicaControl log, LoopMonitor loop) {
         this.node = node;
@@ -145,6 +149,9 @@ final class LeaderHealth {
         // Each replica knows its own delay. Here it would keep all groups probing each other throughout an overload.
         observed.prober.onReply(senderNodeId, reply.withoutDelay());
         replaySpeed.onPeerReply(reply);
+        if (isReplaying) {
+            observed.heardMillis = node.getMonotonicMillis() + REPLAY_REPLY_MILLIS;
+        }
     }
 
     int measureReplaySpeedPercent() {
@@ -171,7 +178,7 @@ final class LeaderHealth {
         ObservedLog observed = observedLogs.get(NodeIds.getGroup(senderNodeId));
         if (observed != null) {
             observed.prober.onBulkMessage(senderNodeId);
-            observed.heardMillis = node.getMonotonicMillis();
+            observed.heardMillis = Math.max(observed.heardMillis, node.getMonotonicMillis());
         }
     }
 
@@ -188,6 +195,8 @@ final class LeaderHealth {
                     node.getMonotonicMillis());
         }
         boolean isExchanging = !directive.runs().isEmpty() || directive.layout().transfer() != null;
+        isReplaying = directive.layout().transfer() == null
+                && directive.runs().stream().allMatch(run -> run.engine() != null);
         exchangeStartMillis = isExchanging ? Math.min(exchangeStartMillis, node.getMonotonicMillis()) : Long.MAX_VALUE;
     }
 
