@@ -50,6 +50,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [A replay at full size](replay-scale.md)
 - [Making a replay converge](replay-convergence.md)
 - [The speed of a replay](replay-speed.md)
+- [Messages, windows and slow leaders in a replay](replay-exchange.md)
 - [Replaying dependent chains](dependent-chains.md)
 - [What a handler sees in a replay](replayed-handlers.md)
 - [Resubmission](resubmission.md)
