@@ -6,7 +6,7 @@ The engine's own work was only a fifth of a first round. Compilers took three fi
 
 | name | what | noise |
 |---|---|---|
-| cluster | `medium.yaml` with `cluster.services=12 history.commands=200000 traffic.requests_per_second=4000`, log heaps of 256 MiB to 2 GiB, and 16 s of traffic before the replay. Round 1 has 43,000 reruns. | 16 cores that other jobs kept 90% busy, so seconds vary by a third. |
+| cluster | `medium.yaml` with 12 services, 200,000 commands, 4,000 requests/s for 16 s before the replay, and log heaps from 256 MiB. Round 1 has 43,000 reruns. | 16 cores, 90% busy with other jobs |
 | process | `ReplayBenchmark DIRECTORY 8 1 medium history.commands=200000 history.distinct_queries=3`, with 2 GiB and a pause goal of 20 ms. It has 38,437 reruns. | 4 busy cores. CPU seconds by thread, single runs, within about 10%. |
 
 ## Where the time goes
@@ -87,8 +87,8 @@ Memory accounting (`ContentSizes`) has 1.3% of the engines' samples, and SHA-256
 
 | obstacle | measurement |
 |---|---|
-| A rerun has 5.8 calls, each with three evaluations, an execution, a revision and an encoded form. | 560 µs per rerun when warm. The largest leaf is the decompression of pages, with 4%. Only a protocol that leaves a request's calls together would do much less. |
-| Each JVM compiles the replay once. | A leader still compiles for 11 s in round 1, and the first 5 s have a fifth of the later rate. A warm-up needs an imitated executor and imitated peers, and was [not worth it before](replay-speed.md#what-failed). |
+| A rerun has 5.8 calls, each with three evaluations, an execution, a revision and an encoded form. | 560 µs per rerun when warm. The largest leaf, decompression, has 4%. Much less needs another protocol. |
+| Each JVM compiles the replay once. | A leader still compiles for 11 s, and the first 5 s have a fifth of the later rate. [A warm-up](replay-speed.md#what-failed) needs imitated executors and peers, and was not built. |
 | An engine uses at most 8 threads, between barriers. | The busiest has a span of 3.0 s for 13.9 s of CPU. More threads were not tried, for lack of idle cores. |
-| One thread plans a shard's pairings after the commit. Its event loop waits for that, which its log line does not show. | 42 µs per effect in cold code, a quarter of it in three reads of the store. The shard's other background thread writes the live traffic's store. |
+| One thread plans a shard's pairings after the commit. The shard's log line omits that wait. | 42 µs per effect in cold code, a quarter of it in three reads of the store. The other background thread serves live traffic. |
 | Later rounds | Round 2 replays what came during round 1. Each further one takes 0.2 s or more in round trips. |

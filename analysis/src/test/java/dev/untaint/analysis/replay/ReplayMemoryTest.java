@@ -84,18 +84,48 @@ class ReplayMemoryTest extends ReplayEngineTestBase {
         replay().close();
         createBudget();
 
-        new TestRepair(
-                        cluster,
-                        random,
-                        new EngineSetup(RepairKind.REPLAY, 0, List.of()),
-                        new Selector(null, 0, cluster.nowMillis, new long[] {forgedId}, null),
-                        List.of(),
-                        EngineLimits.create(BUDGET_BYTES),
-                        budget)
-                .commit();
+        replayWithout(forgedId);
 
         assertEquals(Value.ABSENT, getValue("limit"));
         assertEquals(80, ((Value.Bytes) getValue("page")).value()[0]);
+    }
+
+    @Test
+    void scanSeesAFieldThatOnlyAnEarlierReplayHasWritten() {
+        defineFlagWriter("setFlag", new Value.Int(1));
+        defineFlagWriter("deleteFlag", Value.ABSENT);
+        define("forgeLimit", step -> {
+            step.put("limit", new Value.Int(7));
+            return DONE;
+        });
+        define("copyFlag", step -> {
+            if (getNumber(step, "limit") == 0) {
+                step.put("copy", step.getAll().getOrDefault("flag", Value.ABSENT));
+            }
+            return DONE;
+        });
+        long forgedId = run("eve", "forgeLimit");
+        List.of("setFlag", "copyFlag", "deleteFlag").forEach(handler -> run("ada", handler));
+        replay().close();
+
+        replayWithout(forgedId);
+
+        assertEquals(new Value.Int(1), getValue("copy"));
+    }
+
+    private void defineFlagWriter(String handler, Value value) {
+        define(handler, step -> {
+            if (getNumber(step, "rate") == 80) {
+                step.put("flag", value);
+            }
+            return DONE;
+        });
+    }
+
+    private void replayWithout(long requestId) {
+        var selector = new Selector(null, 0, cluster.nowMillis, new long[] {requestId}, null);
+        var setup = new EngineSetup(RepairKind.REPLAY, 0, List.of());
+        new TestRepair(cluster, random, setup, selector, List.of(), EngineLimits.create(BUDGET_BYTES), budget).commit();
     }
 
     @Test
