@@ -67,6 +67,7 @@ The engines' threads waited for a core 1.4 to 1.7 times as long as they ran, and
 | the tracer with the new options | No slower. `TracerBenchmark` with 600,000 commands took 3.4 and 3.1 CPU s at first without them, and 3.6 and 2.6 with them. The twelfth trace took 0.3 or 0.4 in all. |
 | a log node's CPU per call after hours | Not measured. On shards, less inlining had [cost 5%](always-on-cost.md), which is why they do not get it. |
 | handlers in a replay | 7 to 9% more CPU. A replay of hours would gain from C2, and was not measured. |
+| another shape, with the options and the smaller cache | `ReplayBenchmark` with `chain 100000` took 19.9 CPU s before and 11.1 after. Its second replay took 4.2 and 4.6 s of time. |
 | a selector without a principal | Its tail's steps are read twice, since any may be marked. |
 
 ## The fixes since `76ec455c`
