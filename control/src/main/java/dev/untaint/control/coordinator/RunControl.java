@@ -194,6 +194,8 @@ final class RunControl {
     private void restartRound(long nowMillis) {
         startRound(attempt == null ? phase : RunPhase.STAGE, null, nowMillis);
         hasAwaitedRecovery = true;
+        // A successor lacks the results of the earlier rounds, so readers must wait for this one.
+        completeRoundStartMillis = Long.MIN_VALUE;
     }
 
     long getStartMillis() {

@@ -338,7 +338,8 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
                 ? Stream.of()
                 : leader.getRuns().stream()
                         .filter(run -> run.getRepairId() == repairId)
-                        .map(TraceRun::createPlanClosure);
+                        .map(TraceRun::createPlanClosure)
+                        .filter(Objects::nonNull);
         return Stream.concat(
                         state.getSavedClosures().stream()
                                 .filter(closure -> closure.repairId() == repairId)

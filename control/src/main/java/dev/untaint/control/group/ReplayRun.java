@@ -106,6 +106,10 @@ final class ReplayRun extends TraceRun {
                 && next.layout().sequence() == lastDirective.layout().sequence();
     }
 
+    private boolean isSuccessor() {
+        return !getFirstRunId().equals(getDirective().id());
+    }
+
     private boolean awaitsCoordinator() {
         return coordinatorTerm > lastDirective.stamp().term();
     }
@@ -301,8 +305,9 @@ final class ReplayRun extends TraceRun {
 
     /** Returns the result of the last complete round, since that of a pass in progress is no history at all. */
     @Override
-    Closure createPlanClosure() {
-        return completeClosure != null
+    @Nullable Closure createPlanClosure() {
+        // A reader may have seen a complete round of the predecessor.
+        return completeClosure != null || isSuccessor()
                 ? completeClosure
                 : createClosure(members, term.state.getHistory().getEndOffset());
     }
@@ -359,8 +364,7 @@ final class ReplayRun extends TraceRun {
     /** A successor is recovering from its start, although only the first output of its engine says so. */
     private RecoveryState getRecoveryState() {
         RecoveryState state = driver.getOutput().recovery();
-        boolean isStarting =
-                !driver.hasOutput() && !getFirstRunId().equals(getDirective().id());
+        boolean isStarting = !driver.hasOutput() && isSuccessor();
         return isStarting || (state == RecoveryState.BLOCKED && driver.isRunning()) ? RecoveryState.COMPUTING : state;
     }
 

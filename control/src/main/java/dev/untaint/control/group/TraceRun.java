@@ -82,8 +82,8 @@ abstract class TraceRun {
     /** Requires {@link #canLookUpMembers}. */
     abstract boolean isMember(long requestId);
 
-    /** Returns what the run has found so far, for the reports of a plan. */
-    abstract Closure createPlanClosure();
+    /** Returns what the run has found so far, for the reports of a plan, or null if those must wait. */
+    abstract @Nullable Closure createPlanClosure();
 
     abstract List<BatchCount> listBatchCounts();
 

@@ -9,6 +9,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.selector.Selector;
@@ -23,8 +24,10 @@ import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -54,7 +57,7 @@ class ReplayFailoverTest {
     @ParameterizedTest
     @MethodSource("listFailedLogs")
     void survivorsRepeatNoExecutionIfLeadersChangeHalfway(List<Integer> logs) {
-        startReplay();
+        startReplay(true);
         waitForExecutions(3 * LINK_COUNT / 2);
 
         logs.forEach(this::electLeader);
@@ -64,7 +67,7 @@ class ReplayFailoverTest {
 
     @Test
     void successorsAndSurvivorsCanFailInTurn() {
-        startReplay();
+        startReplay(true);
         waitForExecutions(LINK_COUNT / 2);
         electLeader(1);
         waitForExecutions(LINK_COUNT / 2 + 3);
@@ -79,7 +82,7 @@ class ReplayFailoverTest {
     @MethodSource("listFailedLogs")
     void survivorsRepeatNoExecutionIfLeadersChangeInTheFence(List<Integer> logs) {
         var prepare = scenario.holdMessages(envelope -> Scenario.isInPhase(envelope, ControlMessage.RunPhase.PREPARE));
-        startReplay();
+        startReplay(true);
         prepare.waitForMessage();
 
         logs.forEach(this::electLeader);
@@ -92,7 +95,7 @@ class ReplayFailoverTest {
     @Test
     void runStartsAgainIfABindingStaysUnconfirmed() {
         scenario.getCluster().getNetwork().addFilter(this::reportUnconfirmedBinding);
-        startReplay();
+        startReplay(true);
 
         scenario.waitForDone();
 
@@ -107,7 +110,33 @@ class ReplayFailoverTest {
                 : Tampering.setRecoveryState(envelope, RecoveryState.UNCONFIRMED);
     }
 
-    private void startReplay() {
+    @Test
+    void planHasNoReportsWhileAnEngineRecovers() {
+        startReplay(false);
+        scenario.waitUntil("the plan is complete", this::isPlanReadable);
+
+        electLeader(1);
+        waitForExecutions(3 * LINK_COUNT + 1);
+
+        assertThat(findPlanClosure(1)).isNull();
+        assertThat(isPlanReadable()).isFalse();
+        scenario.waitUntil("the plan is complete again", () -> isPlanReadable() && findPlanClosure(1) != null);
+        assertThat(executionCounts[1]).isGreaterThan(3 * EXECUTIONS_PER_GROUP / 2);
+    }
+
+    private boolean isPlanReadable() {
+        return Objects.requireNonNull(scenario.getCluster().getMetadataLog().findLeader())
+                .getStateMachine()
+                .requestClosure(1);
+    }
+
+    private @Nullable Closure findPlanClosure(int group) {
+        return Objects.requireNonNull(scenario.getCluster().getGroupLog(group).findLeader())
+                .getStateMachine()
+                .findClosure(1);
+    }
+
+    private void startReplay(boolean applies) {
         IntStream.range(0, GROUP_COUNT).forEach(link -> scenario.waitUntilServing(getKey(link)));
         scenario.runCommand(USER, getKey(0), set(80));
         scenario.runCommand(FORGER, getKey(0), set(99));
@@ -132,7 +161,7 @@ class ReplayFailoverTest {
                         now -> new Selector(FORGER, 0, now, null, null),
                         0,
                         List.of(),
-                        true,
+                        applies,
                         _ -> {});
     }
 
