@@ -56,10 +56,10 @@ The nodes were compiled by C1, on a machine with a load average of 60 to 170, wi
 
 | seconds | `f9106a07` | after |
 |---|---|---|
-| through a callee | 400 links: 61* | 1,000: 1.5 and 1.1. 10,000: 11.8 and 13.5; with two groups 9.7* |
+| through a callee | 400 links: 61* | 1,000: 1.5 and 1.1. 10,000: 11.8, 13.5 and 14.1; with two groups 9.7* |
 | the same with the total in a text, which is not guessed | | 1,000: 6.8 |
-| a counter in separate calls, 10,000 links | 11.9* | 4.7, 5.7 and 3.3; 7.3 with the fix below, at twice the load |
-| sequential calls that pass a total on | 300: 26* | 1,000: 0.7 and 1.6*. 3,000: 2.7* |
+| a counter in separate calls, 10,000 links | 11.9* | 4.7, 5.7 and 3.3; with the fix below 3.4*, and 7.3 at twice the load |
+| sequential calls that pass a total on | 300: 26* | 1,000: 0.7, 1.2 and 1.6*. 3,000: 2.4 and 2.7* |
 | as many new calls | | 1,000: 0.7. 3,000: 1.7* |
 | a tree of depth 10 | | 3.9 |
 
