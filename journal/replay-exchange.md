@@ -70,7 +70,15 @@ Nobody had counted the probes. The review that proposed the other changes named 
 ## Slow leaders and shards
 
 In the model, two leaders that are 2.5 times as slow make the replay take 13.2 s instead of 10.0. On real processes, two of six leaders shared one core each with a busy loop.
-Both measured 20%, and yielded 5.6 s after the submission. That run still took 110 s, with three elections in one of those groups, so it shows no gain.
+Both measured about 20%, and yielded 5.6 s after the submission.
+
+| `repair_seconds` with half of the attack, single runs | `76ec455c` | now |
+|---|---|---|
+| no busy loop | 17.0 | 16.4, not verified |
+| two starved leaders | 83.9, with changes of leader and a restart | 20.1 |
+
+That compares whole versions, and not this rule alone. An earlier run with the whole attack and heaps of 1 GiB took 110 s although both had yielded: one of those groups then had three elections.
+Paused shards ran only in the model.
 
 A leader now measures its **speed**: the CPU time of its background threads, over the time for which they had work. That includes what a hypervisor steals. In the first 24 s of a replay, a busy leader below 60% asks the others
 for theirs. It yields if it has less than 60% of their median, and a follower gets 80% of a core in a test (`ReplaySpeedCheck`). Its successor stays.
