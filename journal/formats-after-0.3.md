@@ -13,3 +13,5 @@ Each group of fixes got its own range of tags in advance, which is why the numbe
 **Cost.** The upgrade needs a stop of all nodes, and there is no way back.
 
 **Test.** `StoredReplaysTest` opens data that `76ec455c` wrote, with an open plan, held work and a finished replay.
+
+**Later.** The speed work raised the protocol to 12, for the engines' new messages, `Invoke`, `Deliver` and `ImportKeys`. It raised the schema to 13, since an older replica would read a failed engine's void revisions.
