@@ -60,6 +60,17 @@ class NodeOptionsTest {
     }
 
     @Test
+    void logNodeStartsWithExperimentalUserOptions() throws Exception {
+        String unlock = "-XX:+UnlockExperimentalVMOptions";
+
+        assertThat(runNode("log-0-0", Map.of("UNTAINT_JAVA_OPTIONS", unlock), 0))
+                .contains("-XX:G1NewSizePercent=25");
+        assertThat(runNode("log-0-0", Map.of("UNTAINT_JAVA_OPTIONS", unlock + " -XX:G1MaxNewSizePercent=20"), 0))
+                .contains("-XX:G1MaxNewSizePercent=20")
+                .doesNotContain("G1NewSizePercent");
+    }
+
+    @Test
     void collectorFromAFileOrFromTheJvmEnvironmentReplacesThatOfTheRole() throws Exception {
         Path file = Files.writeString(directory.resolve("user.options"), "-XX:+UseParallelGC\n");
 

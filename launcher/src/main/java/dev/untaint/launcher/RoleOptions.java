@@ -14,16 +14,19 @@ public final class RoleOptions {
     private static final Pattern COLLECTOR_OPTION =
             Pattern.compile("-XX:[+-]Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC\\b");
 
+    private static final Pattern YOUNG_PERCENT_OPTION = Pattern.compile("-XX:G1(Max)?NewSizePercent=");
+
     /**
      * A replay's calls stay in progress for longer than the smallest young generation lasts, so the pause goal alone
-     * has all of them copied. With the default inlining, compiling the engine takes more CPU than running it. See
-     * journal/replay-cpu.md.
+     * has all of them copied: see journal/replay-cpu.md. The second option is valid only after the first.
      */
+    private static final List<String> LOG_YOUNG_OPTIONS =
+            List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=25");
+
+    /** With the default inlining, compiling the engine takes more CPU than running it: see journal/replay-cpu.md. */
     private static final List<String> LOG_OPTIONS = List.of(
             "-Xms64m",
             "-XX:MaxGCPauseMillis=20",
-            "-XX:+UnlockExperimentalVMOptions",
-            "-XX:G1NewSizePercent=25",
             "-XX:FreqInlineSize=80",
             "-XX:InlineSmallCode=1000",
             "-XX:MaxInlineLevel=6");
@@ -60,8 +63,14 @@ public final class RoleOptions {
             String name = option.replaceFirst("\\d+m?$", "");
             return overrides.stream().anyMatch(override -> override.startsWith(name));
         });
+        List<String> expandedOverrides =
+                overrides.stream().map(RoleOptions::expandOptionFile).toList();
+        // The JVM refuses a minimum above the user's maximum.
+        if (isLogNode && expandedOverrides.stream().noneMatch(YOUNG_PERCENT_OPTION.asPredicate())) {
+            options.addAll(LOG_YOUNG_OPTIONS);
+        }
         // The JVM refuses two collectors, instead of taking the last.
-        if (overrides.stream().map(RoleOptions::expandOptionFile).noneMatch(COLLECTOR_OPTION.asPredicate())) {
+        if (expandedOverrides.stream().noneMatch(COLLECTOR_OPTION.asPredicate())) {
             options.add(isLogNode ? "-XX:+UseG1GC" : "-XX:+UseSerialGC");
         }
         return options;
