@@ -303,6 +303,8 @@ class IngressTest implements IngressBackend {
         }
 
         loop.run(deferredResponses.getFirst());
+        // Responses reach the HTTP loop in order, so the deferred one has released its body before this one arrives.
+        assertThat(exchange(HEALTH_CHECK)).startsWith("HTTP/1.1 200");
         assertThat(exchange(formatPost("/v1/s/k/echo", "", body))).startsWith("HTTP/1.1 200");
     }
 
