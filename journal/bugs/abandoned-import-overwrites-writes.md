@@ -36,6 +36,17 @@ A deliberate second import has another id, which answers the objection above. Th
 **Cost.** An import takes about 1.6 times as long: 100,000 new keys took 7.1, 5.8, 7.0 and 8.3 s with an id, and 3.9, 3.6, 5.0 and 4.9 s without, alternately on four shared cores.
 Each key adds about 100 bytes to the log, and about 200 to its store for 24 hours.
 
-**What remains.** A caller of the API without `import_id` makes a new import with each attempt. If a correction moves the end of the failed batch across two lines of one key, that key is set again.
+**What remains.** A caller of the API without `import_id` makes a new import with each attempt.
+
+A model-run tester then showed that the fix is incomplete. An idempotency key has its batch's first line, and batches are cut by bytes. So a correction that lengthens a line moves others into the next batch, where they are set again:
+345 of 600 deposits were lost. Another `--from-line` than the printed one does the same. And a third attempt that takes a correction back is skipped as a repetition of the first, which leaves the second's value.
+
+| idea | obstacle |
+|---|---|
+| Leave the first line out of the key | A file that sets a key to A, B and A in three batches would end with B. |
+| Use each line's own number | Deleting the bad line, the most common correction, would shift all later ones. |
+| Number the occurrences of equal lines | Right, but the command must then parse all earlier lines and keep a digest of each. It is not built. |
+
+`StateCommandTest.resumedImportSkipsAKeyThatACorrectionMovesToTheNextBatch` is expected to fail.
 
 **Tests.** `ImportTicketsTest`, `AdminGateTest.importOutdatesOnlyImportsThatCouldRevertIt`, and `StateCommandTest.resumedImportSetsOnlyTheKeysThatItsFirstAttemptHasNot`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.client.Selector;
 import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.testkit.TestCluster;
 import java.io.IOException;
@@ -151,6 +152,26 @@ class StateCommandTest {
                 .contains("more than 23 hours ago");
         importText("s1", firstRow).requireSuccess();
         assertThat(runState("export", "s1").requireSuccess()).contains(firstRow);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the keys after the resumption")
+    void resumedImportSkipsAKeyThatACorrectionMovesToTheNextBatch() throws Exception {
+        String movedRow = ROW.formatted("moved");
+        String error =
+                importText("s1", ROW.formatted("k".repeat(100_000)) + movedRow).requireFailure();
+        String id = error.substring(error.lastIndexOf(' ')).strip();
+        assertThat(runState("export", "s1").requireSuccess()).contains(movedRow);
+        String laterRow = movedRow.replace("1}", "2}");
+        importText("s1", laterRow).requireSuccess();
+
+        String correctedRow = " ".repeat(4 << 20) + ROW.formatted("corrected");
+        importText("s1", correctedRow + movedRow, "--from-line", 1, "--import-id", id)
+                .requireSuccess();
+
+        assertThat(runState("export", "s1").requireSuccess())
+                .as("the keys after the resumption")
+                .contains(laterRow);
     }
 
     private static String getCursor(CommandResult result) {

@@ -108,7 +108,7 @@ public final class StateCommand {
             @Option(
                             names = "--import-id",
                             paramLabel = "ID",
-                            description = "Resumes that import, and sets no key twice.")
+                            description = "Resumes that import, and skips the keys that it has set.")
                     @Nullable String resumedId)
             throws InterruptedException {
         long nextLine = Math.max(1, fromLine);
