@@ -21,7 +21,6 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +96,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         decoderReservation.release();
+        if (handlerRunning) {
+            exchanges.getFirst().closeListener.run();
+        }
         dropExchangesAfter(handlerRunning ? exchanges.peek() : null);
     }
 
@@ -257,12 +259,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** One request and its response. */
-    private final class Exchange implements Consumer<FullHttpResponse> {
+    private final class Exchange implements Responder {
         private final HttpRequest head;
         private final BufferBudget.Reservation reservation;
         private final RequestBuffer buffer;
         private boolean expectsContinue;
         private @Nullable FullHttpResponse response;
+        private Runnable closeListener = () -> {};
 
         Exchange(HttpRequest head) {
             this.head = head;
@@ -280,6 +283,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             if (channel.isOpen()) {
                 server.markWaiting(HttpConnection.this);
                 advance();
+            }
+        }
+
+        @Override
+        public void setCloseListener(Runnable listener) {
+            closeListener = listener;
+            if (!channel.isOpen()) {
+                listener.run();
             }
         }
 

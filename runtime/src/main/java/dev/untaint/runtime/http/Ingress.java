@@ -10,7 +10,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
-import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,10 @@ public final class Ingress implements RequestHandler {
 
     /** One request, on the shard's loop. It gets exactly one response, also if the backend throws. */
     private final class PendingRequest {
-        private final Consumer<FullHttpResponse> respond;
+        private final Responder respond;
         private boolean hasResponse;
 
-        PendingRequest(Consumer<FullHttpResponse> respond) {
+        PendingRequest(Responder respond) {
             this.respond = respond;
         }
 
@@ -64,7 +65,7 @@ public final class Ingress implements RequestHandler {
     }
 
     @Override
-    public void handle(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
+    public void handle(HttpRequest head, byte[] body, Responder respond) {
         String path = getPath(head.uri());
         PendingRequest request = new PendingRequest(respond);
         if (!head.method().equals(HttpMethod.POST) || !path.startsWith(CallRequest.PATH_PREFIX)) {
@@ -74,19 +75,40 @@ public final class Ingress implements RequestHandler {
                 return;
             }
             // It waits behind no call, but gets no response from a shard whose loop hangs.
-            shardLoop.execute(() -> request.runBackend(() -> {
+            enqueueRequest(shardLoop::execute, request, () -> {
                 FullHttpResponse response = resource.get();
                 request.sendResponse(() -> response);
-            }));
+            });
             return;
         }
         try {
             CallRequest call = CallRequest.parse(path, head, body);
-            calls.execute(() -> request.runBackend(
-                    () -> backend.submit(call, response -> request.sendResponse(() -> toHttp(response)))));
+            enqueueRequest(
+                    calls,
+                    request,
+                    () -> backend.submit(call, response -> request.sendResponse(() -> toHttp(response))));
         } catch (UntaintException e) {
             respond.accept(toHttp(e));
         }
+    }
+
+    /**
+     * A request whose connection closes while it is queued never starts, and its task keeps nothing of it. Otherwise
+     * clients that reset their connections and retry would fill the heap.
+     */
+    private static void enqueueRequest(Executor queue, PendingRequest request, Runnable action) {
+        var queuedStart = new AtomicReference<@Nullable Runnable>(() -> request.runBackend(action));
+        request.respond.setCloseListener(() -> {
+            if (queuedStart.getAndSet(null) != null) {
+                request.respond.accept(Responses.createError(ErrorCode.OVERLOADED, "the request has not started"));
+            }
+        });
+        queue.execute(() -> {
+            Runnable start = queuedStart.getAndSet(null);
+            if (start != null) {
+                start.run();
+            }
+        });
     }
 
     /** Returns the path of a {@code target} in origin form or absolute form (RFC 9112, 3.2). */

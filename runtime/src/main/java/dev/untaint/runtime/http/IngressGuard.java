@@ -6,7 +6,6 @@ import dev.untaint.api.Service;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.transport.NodeEventLoop;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.nio.ByteBuffer;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +63,7 @@ public final class IngressGuard implements RequestHandler {
     }
 
     @Override
-    public void handle(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
+    public void handle(HttpRequest head, byte[] body, Responder respond) {
         boolean isGateway = !tlsEnabled || isGateway(head.headers().get(ClientCertificateHandler.SUBJECT));
         boolean hasPrincipal = head.headers().contains(CallRequest.PRINCIPAL);
         boolean isCall = head.method().equals(HttpMethod.POST);
@@ -91,8 +89,7 @@ public final class IngressGuard implements RequestHandler {
         return gatewaySubjects.contains(subject);
     }
 
-    private void authenticate(
-            Authenticator serviceAuthenticator, HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
+    private void authenticate(Authenticator serviceAuthenticator, HttpRequest head, byte[] body, Responder respond) {
         if (authenticationCount >= MAX_AUTHENTICATIONS) {
             respond.accept(Responses.createError(
                     ErrorCode.OVERLOADED,
@@ -125,8 +122,7 @@ public final class IngressGuard implements RequestHandler {
                         loop);
     }
 
-    private void continueCall(
-            @Nullable String principal, HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
+    private void continueCall(@Nullable String principal, HttpRequest head, byte[] body, Responder respond) {
         if (principal == null) {
             respond.accept(Responses.createUnauthorized("the service's authenticator refused the request"));
             return;
@@ -146,7 +142,7 @@ public final class IngressGuard implements RequestHandler {
     }
 
     /** The client is not told the cause. It is logged at powers of two, so that clients cannot fill the disk. */
-    private void failCall(Throwable cause, Consumer<FullHttpResponse> respond) {
+    private void failCall(Throwable cause, Responder respond) {
         if (Long.bitCount(++failureCount) == 1) {
             LOG.warn("The authenticator failed, {} times so far", failureCount, cause);
         }

@@ -1,12 +1,10 @@
 package dev.untaint.runtime.http;
 
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.function.Consumer;
 
 /** Answers complete HTTP requests, on the event loop. */
 @FunctionalInterface
 public interface RequestHandler {
     /** Calls {@code respond} exactly once on the event loop, now or later. */
-    void handle(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond);
+    void handle(HttpRequest head, byte[] body, Responder respond);
 }

@@ -246,6 +246,27 @@ class IngressTest implements IngressBackend {
     }
 
     @Test
+    void dropsAQueuedCallWhoseConnectionIsReset() throws IOException {
+        String request = formatPost("/v1/s/k/echo", "", "1".repeat(MAX_BODY_BYTES));
+        String probe = formatPost("/unknown", "", "1".repeat(MAX_BODY_BYTES));
+        var shardRelease = new Semaphore(0);
+        loop.execute(shardRelease::acquireUninterruptibly);
+        try {
+            try (Socket socket = connect()) {
+                write(socket, request);
+                await().until(() -> exchange(probe).startsWith("HTTP/1.1 429"));
+                socket.setSoLinger(true, 0);
+            }
+            await().until(() -> !exchange(probe).startsWith("HTTP/1.1 429"));
+        } finally {
+            shardRelease.release();
+        }
+
+        assertThat(exchange(request)).startsWith("HTTP/1.1 200");
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
     void respondsIfTheBackendThrows() throws IOException {
         assertThat(exchange(formatPost("/v1/s/k/throw", "", "1"))).contains(" 500 ", "outcome_unknown");
         assertThat(exchange(formatPost("/v1/s/k/echo", "", "1"))).startsWith("HTTP/1.1 200");
