@@ -10,7 +10,9 @@ Refusing commands cannot slow down a release.
 The same mistake was in released children, in reconcilers' children, and in whatever those send and emit on other shards, which then also throttled the sender. The effects of a lifted containment and those that a new owner
 recovers refused nothing, but were first in their queue, so each live effect waited for all of them.
 
-**Fix.** An entry that no current command paces is **bulk** (`DispatchQueue`): one that was released, held by a containment or a restore, or overdue at a recovery, and all that such a child request causes.
+**Fix.** An entry that no current command paces is **bulk** (`DispatchQueue`): one that was released, held by a containment or a restore, or an effect that is overdue at a recovery, and all that such a child request causes.
+At first, recovered child requests were bulk too. A model-run tester showed that later ones then overtook them after an ordinary restart: 103 of 700 keys kept the older address. They keep their position again, so after
+a restart live children wait for the rest of a release.
 Deliveries and calls carry that flag.
 Bulk entries have a second queue per effect type or receiver, which spills like the first, and are no backlog. While both queues are due, every eighth attempt or delivery is bulk.
 

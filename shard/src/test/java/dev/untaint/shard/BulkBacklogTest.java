@@ -111,6 +111,17 @@ class BulkBacklogTest extends PairingFixture {
         assertThat(takeMessage(CallMessage.Deliver.class).bulk()).isTrue();
     }
 
+    @Test
+    void recoveredChildKeepsItsPositionAmongLiveOnes() {
+        service.define("send", step -> FakeService.createReturn(step.send("remote", "c", "live", NO_INPUT, 0)));
+        submit("k", "send");
+        takeMessage(CallMessage.Deliver.class);
+        crashAndRestart();
+        advance(600);
+
+        assertThat(takeMessages(CallMessage.Deliver.class)).isNotEmpty().noneMatch(CallMessage.Deliver::bulk);
+    }
+
     private void assertLiveEffectsGetTheirShare() {
         assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
         emit("j", "email", 0, Collections.nCopies(100, "live").toArray(String[]::new));

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries that wait for one consumer: an effect type, or a receiver of child requests. Owner thread only.
  *
- * <p>A <b>bulk</b> entry is one that no current command paces: it was held or recovered, or descends from such a child
- * request. Any number of those can become due at once. They have a queue of their own, so that live entries do not wait
- * behind them, and they do not count as a backlog, which refusing commands would not shorten.
+ * <p>A <b>bulk</b> entry is one that no current command paces: it was held, is a recovered effect, or descends from a
+ * held child request. Any number of those can become due at once. They have a queue of their own, so that live entries
+ * do not wait behind them, and they do not count as a backlog, which refusing commands would not shorten.
  */
 final class DispatchQueue<E extends DueQueue.Entry> {
     /** While both kinds are due, live entries get seven eighths of the consumer, and no bulk entry starves. */

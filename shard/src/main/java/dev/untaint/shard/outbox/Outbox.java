@@ -140,7 +140,6 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         if (Ids.getShardId(entry.id) == context.info.id() && adoptEntry(entry)) {
             // A finished repair has looked up every pending send.
             entry.epoch = Math.max(entry.epoch, finishedEpoch);
-            entry.isBulk = entry.dueMillis <= context.getDueClockMillis() && !entry.child.isReconcilerDescendant();
             pendingCount++;
             getRoute(entry).enqueue(entry);
         }
