@@ -10,6 +10,7 @@ import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.control.group.GroupSnapshot;
 import dev.untaint.control.group.LogGroup;
+import dev.untaint.control.group.RetainedWorklists;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Move;
 import dev.untaint.model.record.StreamRecord;
@@ -281,6 +282,10 @@ public final class DurableState {
 
     public History getHistory(int group) {
         return groups.get(group).getHistory();
+    }
+
+    public RetainedWorklists getRetainedWorklists(int group) {
+        return groups.get(group).getRetainedWorklists();
     }
 
     /** Returns the layout of a log group, which has a split before the metadata group does. */

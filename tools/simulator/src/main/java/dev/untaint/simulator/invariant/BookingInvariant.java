@@ -2,6 +2,7 @@ package dev.untaint.simulator.invariant;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.report.worklist.MissingBookings;
+import dev.untaint.control.group.RetainedWorklists;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
@@ -11,8 +12,10 @@ import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.Reply;
 import dev.untaint.simulator.replay.CorrectedHistories;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -31,12 +34,13 @@ final class BookingInvariant implements Invariant {
         if (epochs.isEmpty()) {
             return;
         }
-        Map<Long, Integer> openRowCounts = countOpenRows(run);
+        Map<Long, Set<Integer>> openRowEpochs = findOpenRowEpochs(run);
         run.forEachRecord(StreamRecord.Step.class, (_, step) -> {
             RequestInfo request = step.request();
             if (request.principal().equals(RequestInfo.RECONCILER_PRINCIPAL) && step.outcome() == Outcome.OK) {
                 int expectedCount = needsRow(run, epochs.getLast().result(), request) ? 1 : 0;
-                int rowCount = openRowCounts.getOrDefault(request.id(), 0);
+                int rowCount =
+                        openRowEpochs.getOrDefault(request.id(), Set.of()).size();
                 if (rowCount != expectedCount) {
                     report.accept(request + " has " + rowCount + " open rows instead of " + expectedCount);
                 }
@@ -55,18 +59,31 @@ final class BookingInvariant implements Invariant {
                 && !run.model().isRemoved(request.parentId(), result.epoch());
     }
 
-    private static Map<Long, Integer> countOpenRows(RunRecord run) {
-        Map<Long, Integer> counts = new HashMap<>();
+    /**
+     * Returns, by request id, the epochs of the worklists with an open row. A group retains a row before its request
+     * expires, so a row may be in both sources. A worklist lists it once.
+     */
+    private static Map<Long, Set<Integer>> findOpenRowEpochs(RunRecord run) {
+        Map<Long, Set<Integer>> epochsByRequestId = new HashMap<>();
+        Consumer<StreamRecord.ReconcilerChildFailed> addRow = failure -> epochsByRequestId
+                .computeIfAbsent(failure.requestId(), _ -> new HashSet<>())
+                .add(failure.epoch());
         var state = run.getDurableState();
         for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
             History history = state.getHistory(group);
             new MissingBookings(history, state.getTopology(), state.getClosures(group))
                     .visitRows(0, history.getEndOffset(), row -> {
                         if (row.events().isEmpty()) {
-                            counts.merge(row.failure().requestId(), 1, Integer::sum);
+                            addRow.accept(row.failure());
                         }
                     });
+            for (RetainedWorklists.Entry entry :
+                    state.getRetainedWorklists(group).entries()) {
+                if (entry.decodeRecord() instanceof StreamRecord.ReconcilerChildFailed failure) {
+                    addRow.accept(failure);
+                }
+            }
         }
-        return counts;
+        return epochsByRequestId;
     }
 }
