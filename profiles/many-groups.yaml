@@ -8,8 +8,10 @@ cluster:
   # The optimizing compilers of 108 processes would take more CPU than the replay, and full collections cause elections.
   service_jvm_options: [-Xms384m, -Xmx384m, -Xmn16m, -XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1,
     -XX:ActiveProcessorCount=1]
+  # SweeperThreshold: the serial collector would run a full collection for every 5 to 7 MB of compiled code.
   log_jvm_options: [-Duntaint.scrubDelaySeconds=3600, -Xms3g, -Xmx3g, -Xmn16m, -XX:MaxTenuringThreshold=1,
-    -XX:+UseSerialGC, -XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1, -XX:ActiveProcessorCount=1]
+    -XX:+UseSerialGC, -XX:SweeperThreshold=100, -XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1,
+    -XX:ActiveProcessorCount=1]
 population:
   sellers: 4000
   listings_per_seller: 10

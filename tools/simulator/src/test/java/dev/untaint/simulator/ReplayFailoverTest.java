@@ -8,6 +8,7 @@ import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.RepairKind;
@@ -37,6 +38,7 @@ class ReplayFailoverTest {
     private static final int GROUP_COUNT = 4;
     private static final int LINK_COUNT = 24;
     private static final int COORDINATOR = -1;
+    private static final int REPEATED_ELECTION_COUNT = 12;
 
     /** Each link takes three executions of its root and its callee, also without a failure. */
     private static final int EXECUTIONS_PER_GROUP = 3 * LINK_COUNT / GROUP_COUNT;
@@ -76,6 +78,38 @@ class ReplayFailoverTest {
         electLeader(1);
 
         assertReplayRepeatsOnly(List.of(1, 2));
+    }
+
+    @Test
+    void replayEndsWithTheFirstLeaderThatLasts() {
+        startReplay(true);
+
+        replaceLeadersHalfway(1);
+
+        assertReplayRepeatsOnly(List.of(1));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the replay is done")
+    void replayEndsIfEachLeaderComputesHalfOfItsPart() {
+        startReplay(true);
+
+        replaceLeadersHalfway(1);
+
+        assertThat(isDone()).as("the replay is done").isTrue();
+    }
+
+    /** Replaces each leader of {@code group} after half of the group's executions, as a long collection would. */
+    private void replaceLeadersHalfway(int group) {
+        for (int election = 0; election < REPEATED_ELECTION_COUNT && !isDone(); election++) {
+            int count = executionCounts[group] + EXECUTIONS_PER_GROUP / 2;
+            scenario.waitUntil(count + " calls have run", () -> executionCounts[group] >= count || isDone());
+            electLeader(group);
+        }
+    }
+
+    private boolean isDone() {
+        return scenario.getCluster().getDurableState().getDoneEpoch() > 0;
     }
 
     @ParameterizedTest
