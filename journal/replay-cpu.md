@@ -63,7 +63,7 @@ The engines' threads waited for a core 1.4 to 1.7 times as long as they ran, and
 
 | suspect | measured |
 |---|---|
-| a log node's pauses under plain traffic | The same: a median of 20 ms before and 17 after, and a 90th percentile of 46 and 48. Heaps above 2 GiB were not measured, and there a quarter is more. |
+| a log node's pauses under plain traffic | The same: a median of 20 ms before and 17 after, and a 90th percentile of 46 and 48. With 7 GiB, a replay's [longest pause grows](bugs/code-cache-collection-causes-elections.md#what-is-left). |
 | the tracer with the new options | No slower. `TracerBenchmark` with 600,000 commands took 3.4 and 3.1 CPU s at first without them, and 3.6 and 2.6 with them. The twelfth trace took 0.3 or 0.4 in all. |
 | a log node's CPU per call after hours | Not measured. On shards, less inlining had [cost 5%](always-on-cost.md), which is why they do not get it. |
 | handlers in a replay | 7 to 9% more CPU. A replay of hours would gain from C2, and was not measured. |

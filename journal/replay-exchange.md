@@ -18,7 +18,7 @@ All runs are single ones, on 16 cores of a machine with a load average of 100 or
 | `efdb417c`, and a probe's reply counts for 4 s. Heaps of 3 GiB. Three elections. | 65.3 | 5.10 | 5,696 | 654 |
 
 **The times of the last four rows are no comparison.** In the last three, collections of 0.6 to 1 s on the two busiest leaders caused the elections, and each successor computed its group's part again. The larger heap did not prevent them.
-Their cause was not found, nor whether the newer engines make them likelier: the first two rows had none.
+[The profile's JVM options caused them](bugs/code-cache-collection-causes-elections.md). With one more option, `90d7dc37` took 36.3 s, with 3.66 messages and 4,485 µs on log nodes per rerun.
 
 **It understates the gain of batching.** The idle cluster needs 7 of the 16 cores, so the replay saturates them, and even the old engines get full batches by waiting for a core. At full size they had idle cores.
 With a quarter of the attack, `76ec455c` sent 14.3 messages per rerun.

@@ -41,7 +41,8 @@ Real processes on 16 cores of a machine with a load average of 40 to 130, with `
 
 Runs without a fault differ by up to 35%, so these do not show that the goal is met. One pair misses it, with 1.34 for a third of the leaders. Of 8 groups, the killed one was the last, which has no hot key.
 
-A run of `many-groups.yaml` had eleven unplanned recoveries, ten of them in the same two groups, at a load average of 150. It took 169 s, and was verified. We did not find out why those leaders kept changing.
+A run of `many-groups.yaml` had eleven unplanned recoveries, ten of them in the same two groups, at a load average of 150. It took 169 s, and was verified.
+[Full collections](bugs/code-cache-collection-causes-elections.md) are the likely cause.
 
 **Without a failure**, `ReplayBenchmark DIRECTORY 1 3 medium history.commands=100000 history.distinct_queries=3 cluster.log_groups=8` logs 80 MB for 20,906 reruns. Uncompressed, that raised the engines' accounted memory from 186 to 266 MB.
 Compressed, it is 214 MB, or 1.4 KB more per rerun, and all but the last chunk of a log can spill. The compression takes 0.6 of 34 CPU s, by the threads' clocks. The copying was below the noise of that machine.
