@@ -35,3 +35,16 @@ The third pair, with 117,000 reruns in round 1.
 
 The last shard is `notification-0`, which pairs all changed emails on one thread. In round 1 the engines are inside a call for 81% of the time, but run on 1.8 cores each, and their threads wait 0.7 times as long for one.
 Only 7,900 reruns have ended after 5 s. A third of the time would need less than half of this CPU, all of it in parallel, and a shorter tail.
+
+## The yardstick
+
+[The replay on 24 log groups](replay-exchange.md#the-yardstick), with 49,200 reruns. `76ec455c` lacks its profile, so both commits got it as `--set` options of `incident-local.yaml`, with log heaps of 3 GiB and without `SweeperThreshold`.
+
+| | `76ec455c` | `90d7dc37` | ratio of the medians | goal |
+|---|---|---|---|---|
+| seconds | 20.0, 50.0, 14.5 | 14.2, 15.6, 14.2 | 0.71; the best runs are equal | |
+| messages per rerun | 6.30, 40.95, 5.17 | 2.76, 2.98, 2.69 | **0.44** | 0.25, missed |
+| CPU per rerun on log nodes, µs | 6,552, 16,025, 5,287 | 4,918, 5,261, 4,937 | **0.75** | 0.33, missed |
+| on services, µs | 1,067, 1,430, 943 | 1,029, 1,060, 1,025 | 0.96 | |
+
+The new runs vary far less. The old run of 50 s looks like [the collapse of the lead](replay-exchange.md#the-lead-collapsed), but its logs were not kept.

@@ -1,7 +1,7 @@
 # Messages, windows and slow leaders in a replay
 
 This entry is model-written. [At full size](full-size.md#replay) a replay took 457 s, and its machines mostly waited. The goals were a quarter of the messages per rerun, a third of the CPU time, and that no slow
-leader sets the pace. **The first two are missed**: the yardstick has 63% of the messages, and the same CPU time. The third is met only in part.
+leader sets the pace. **The first two are missed**: [on an idle machine](comparisons-with-0.3.md#the-yardstick) the yardstick has 44% of the messages, and 75% of the CPU time. The third is met only in part.
 
 ## The yardstick
 
