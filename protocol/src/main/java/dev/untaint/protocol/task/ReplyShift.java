@@ -51,8 +51,8 @@ public record ReplyShift(int inputIndex, int replyIndex, long inputNumber) {
         return null;
     }
 
-    /** Returns the reply that is expected for {@code input}. */
-    public RecordedOutput predictReply(RecordedOutput lastReply, byte[] input) {
+    /** Returns the reply that is expected for {@code input}, or {@code lastReply} if {@code range} excludes that. */
+    public RecordedOutput predictReply(RecordedOutput lastReply, byte[] input, GuessRange range) {
         long[] numbers = parseNumbers(input);
         byte[] body = lastReply.body();
         List<Token> tokens = listTokens(body);
@@ -60,10 +60,13 @@ public record ReplyShift(int inputIndex, int replyIndex, long inputNumber) {
             return lastReply;
         }
         Token token = tokens.get(replyIndex);
+        long guess = token.value + numbers[inputIndex] - inputNumber;
+        if (!range.allowsGuess(guess)) {
+            return lastReply;
+        }
         var shifted = new ByteArrayOutputStream(body.length + MAX_DIGITS);
         shifted.write(body, 0, token.start);
-        shifted.writeBytes(
-                Long.toString(token.value + numbers[inputIndex] - inputNumber).getBytes(StandardCharsets.US_ASCII));
+        shifted.writeBytes(Long.toString(guess).getBytes(StandardCharsets.US_ASCII));
         shifted.write(body, token.end, body.length - token.end);
         return new RecordedOutput(lastReply.outcome(), shifted.toByteArray());
     }

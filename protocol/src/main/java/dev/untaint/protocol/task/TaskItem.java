@@ -130,10 +130,5 @@ public sealed interface TaskItem {
             @Nullable RecordedOutput output,
             long endTimestamp,
             int callCount,
-            @Nullable ReplyShift shift) {
-        /** Returns what {@code lastReply}, which is {@link #output} or the original's, becomes for {@code input}. */
-        public RecordedOutput adjustReply(RecordedOutput lastReply, byte[] input) {
-            return shift == null ? lastReply : shift.predictReply(lastReply, input);
-        }
-    }
+            @Nullable ReplyShift shift) {}
 }

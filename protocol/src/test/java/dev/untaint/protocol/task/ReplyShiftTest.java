@@ -15,9 +15,11 @@ class ReplyShiftTest {
     void movesTheIntegerThatHasFollowedTheInput() {
         String lastReply = "{\"id\":7,\"total\":105}";
         ReplyShift shift = findShift("[3,20]", "{\"id\":7,\"total\":100}", "[3,25]", lastReply);
+        var range = new GuessRange();
+        range.addRealValue(-5);
 
         RecordedOutput predicted =
-                Objects.requireNonNull(shift).predictReply(createReply(lastReply), "[3,-90]".getBytes(UTF_8));
+                Objects.requireNonNull(shift).predictReply(createReply(lastReply), "[3,-90]".getBytes(UTF_8), range);
 
         assertEquals("{\"id\":7,\"total\":-10}", new String(predicted.body(), UTF_8));
     }

@@ -338,6 +338,10 @@ final class CorrectedRun extends HandlerRun {
             rejection = toReply(DeploymentHistory.createRefusal(target.service()));
         }
         TaskItem.PredictedReply predicted = repliesByCallee.get(calleeId);
+        if (rejection == null && predicted != null) {
+            replyGuesser.addRealReply(target, reply);
+            replyGuesser.addRealReply(target, predicted.output());
+        }
         if (rejection == null && calleeId < 0) {
             predicted = replyGuesser.chooseReply(target, predicted);
         }
@@ -345,7 +349,7 @@ final class CorrectedRun extends HandlerRun {
             reply = rejection;
         } else if (predicted != null) {
             reply = predicted.output() == null ? reply : predicted.output();
-            reply = reply == null ? null : predicted.adjustReply(reply, target.input());
+            reply = reply == null ? null : replyGuesser.adjustReply(target, predicted, reply);
             timestamp = Math.max(timestamp, predicted.endTimestamp());
             callCount += predicted.callCount();
         }

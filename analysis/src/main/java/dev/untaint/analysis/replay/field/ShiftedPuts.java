@@ -2,6 +2,7 @@ package dev.untaint.analysis.replay.field;
 
 import dev.untaint.analysis.replay.access.Access;
 import dev.untaint.model.record.Value;
+import dev.untaint.protocol.task.GuessRange;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -52,7 +53,10 @@ final class ShiftedPuts {
     private final FieldState field;
     private final Set<FieldNode> guessed = new LinkedHashSet<>();
 
-    /** The puts whose guess awaits {@link #credit}. */
+    /** Of the puts that the fold has passed. */
+    private final GuessRange range = new GuessRange();
+
+    /** The puts whose guess awaits {@link #credit}, or a wider {@link #range}. */
     private final TreeSet<FieldNode> excluded = new TreeSet<>(FieldNode::compare);
 
     /** This many further hits earn little credit. */
@@ -97,7 +101,7 @@ final class ShiftedPuts {
     }
 
     /** Returns the put of {@code node} for the present value at its get. Returns null if that needs no guess. */
-    private static @Nullable Value computeGuess(FieldNode node) {
+    private static Value.@Nullable Int computeGuess(FieldNode node) {
         FieldNode reader = node.recordedAfter == null ? null : findReader(node);
         if (reader == null
                 || !(node.access instanceof Access.Put(Value.Int(long written)))
@@ -115,7 +119,10 @@ final class ShiftedPuts {
 
     /** Returns the state after {@code node} in the fold, which is {@code exit} unless its put is guessed. */
     @Nullable DirtyValue guessExit(FieldNode node, @Nullable DirtyValue exit) {
-        Value guess = computeGuess(node);
+        if (node.access instanceof Access.Put(Value.Int(long written))) {
+            range.addRealValue(written);
+        }
+        Value.Int guess = computeGuess(node);
         if (guess == null) {
             return exit;
         }
@@ -124,7 +131,7 @@ final class ShiftedPuts {
                 ? null
                 : new DirtyValue(recorded, guess, node.requestId, false, false, false, null);
         if (!Objects.equals(guessedExit, node.exit)) {
-            if (credit == 0) {
+            if (credit == 0 || !range.allowsGuess(guess.value())) {
                 excluded.add(node);
                 return guessed.contains(node) ? node.exit : exit;
             }
