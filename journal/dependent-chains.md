@@ -48,7 +48,7 @@ A link that adds to its value has a constant difference between its get and its 
 | a tree of 256 leaves | 4.0 | 0.67 |
 
 Both need to know which input a reply answers, so a report has its digest. That costs a report and an evaluation when a new input leaves the reply the same.
-A predicted reply, like a guessed put, can give a handler a number that no history has. Its result counts only once it is validated.
+A predicted reply, like a guessed put, can give a handler a number that no history has. Its result counts only once it is validated. Without a bound, that [crashed a service](bugs/rerun-on-extrapolated-number.md).
 
 ## On real processes
 
