@@ -77,7 +77,7 @@ final class ReplyGuesser {
         }
     }
 
-    /** Returns what {@code lastReply}, the output of {@code predicted} or the original's, becomes for {@code target}. */
+    /** Returns what {@code lastReply}, which is the predicted one or the original, becomes for {@code target}. */
     RecordedOutput adjustReply(CallTarget target, PredictedReply predicted, RecordedOutput lastReply) {
         ReplyShift shift = predicted.shift();
         List<GuessRange> ranges = getHistory(target).ranges;
