@@ -49,4 +49,8 @@ A model-run tester then showed that the fix is incomplete. An idempotency key ha
 
 `StateCommandTest.resumedImportSkipsAKeyThatACorrectionMovesToTheNextBatch` is expected to fail.
 
+The same tester found that a resumed import repeated its failure for 24 hours, although the operator had raised `max_value_bytes`: the failed step was recorded under the idempotency key.
+Such a step has written nothing, so the next attempt now replaces it, as after `UNAVAILABLE`. `StateCommandTest.resumedImportRunsAFailedKeyAgain` shows it.
+An import that a repair has undone still cannot be resumed, although its error suggests that.
+
 **Tests.** `ImportTicketsTest`, `AdminGateTest.importOutdatesOnlyImportsThatCouldRevertIt`, and `StateCommandTest.resumedImportSetsOnlyTheKeysThatItsFirstAttemptHasNot`.

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StateCommandTest {
     private static final String ROW = "{\"key\":\"%s\",\"fields\":{\"a\":1}}\n";
+    private static final int MAX_FIELDS_PER_KEY = 100;
 
     @TempDir
     Path directory;
@@ -38,7 +40,8 @@ class StateCommandTest {
                 ClusterSpec.builder(ScriptApplication.NAME)
                         .service("s0", 2)
                         .service("s1", 1)
-                        .logGroupCount(2));
+                        .logGroupCount(2)
+                        .settings(Map.of("max_fields_per_key", MAX_FIELDS_PER_KEY)));
     }
 
     @AfterEach
@@ -172,6 +175,25 @@ class StateCommandTest {
         assertThat(runState("export", "s1").requireSuccess())
                 .as("the keys after the resumption")
                 .contains(laterRow);
+    }
+
+    @Test
+    void resumedImportRunsAFailedKeyAgain() throws Exception {
+        String fullRow = IntStream.range(0, MAX_FIELDS_PER_KEY)
+                .mapToObj(index -> "\"f" + index + "\":1")
+                .collect(Collectors.joining(",", "{\"key\":\"full\",\"fields\":{", "}}\n"));
+        importText("s1", fullRow).requireSuccess();
+        String error = importText("s1", ROW.formatted("full")).requireFailure();
+        assertThat(error).contains("max_fields_per_key");
+        String id = error.substring(error.lastIndexOf(' ')).strip();
+        importText("s1", "{\"key\":\"full\",\"fields\":{\"f0\":null}}").requireSuccess();
+
+        importText("s1", ROW.formatted("full"), "--import-id", id).requireSuccess();
+
+        assertThat(runState("export", "s1").requireSuccess()).contains("\"a\":1");
+        importText("s1", ROW.formatted("full").replace("1}", "2}")).requireSuccess();
+        importText("s1", ROW.formatted("full"), "--import-id", id).requireSuccess();
+        assertThat(runState("export", "s1").requireSuccess()).contains("\"a\":2");
     }
 
     private static String getCursor(CommandResult result) {

@@ -6,6 +6,7 @@ import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.step.CallOutput;
 import dev.untaint.model.step.DefaultMembers;
 import dev.untaint.model.step.Digests;
@@ -166,7 +167,7 @@ public final class Resumption {
             return false;
         }
         if (attempt.owner instanceof CallOwner.Client) {
-            if (output != null && output.outcome() == Outcome.UNAVAILABLE && !attempt.resent) {
+            if (output != null && isReplaceable(call, output.outcome()) && !attempt.resent) {
                 // That run has written nothing, so this one replaces it.
                 KeyedRun run = Objects.requireNonNull(stored.keyedRun());
                 attempt.abortedRunId = run.followsAbortedRun() ? run.firstRequestId() : Ids.NONE;
@@ -198,6 +199,12 @@ public final class Resumption {
         }
         attempt.entry = entry;
         return true;
+    }
+
+    /** The command of an import has one step, which may pass once an operator has raised a limit. */
+    private static boolean isReplaceable(Call call, Outcome outcome) {
+        return outcome == Outcome.UNAVAILABLE
+                || (outcome != Outcome.OK && call.request.principal().equals(RequestInfo.IMPORT_PRINCIPAL));
     }
 
     /** Continues an admitted call from {@code entry}. */
