@@ -14,7 +14,13 @@ The row has the child's id. The effect's would need a field in every descendant,
 It has a row wherever it loses its booking, and an event wherever it regains it, which closes the row or reopens a signed one. A record at the sweep was rejected: shards get fields from a feed, and no requests.
 A request that a selector matches, that is no longer sent, or whose sender is removed too has no row, since a person would book twice. A group retains an open row before its request expires.
 
-**What remains.** The row of a restored request ends with that request's records, also if it had reopened.
+**One amount twice.** A model-run tester checked that the booked amount and the open rows add up to the reconciler's amount. After random repairs, about a tenth of 150 keys had too much, in two ways.
+First, a child failed when it first ran, and a removal then undid its sender: both had an open row, since `ReconcilerChildFailed` was outside the derived states. It is now its request's first row, and the same events close it.
+Second, a removal undid a child, and a later replay reran its sender, which booked the amount itself. This is not fixed. The child was undone already, so no closure has it as unsent, and only the sender's group has the rerun.
+A fix needs a join of senders' revisions with the rows across groups, also before they expire. So from the second repair on, each row's `error` says that the amount may already be booked, and `repair worklist` prints that member.
+`MissedBookingTest` has `rowOfAFailedChildIsClosedWhileItsSenderIsUndone` and `rowWarnsThatARerunSenderMayHaveBookedItsAmount`. Its `rowOfAnUndoneChildIsClosedOnceItsSenderBooksDirectly` is expected to fail.
+
+**What remains.** A closed row of a first failure opens again, with that warning, if an expiry separates its record from the request's first step. The row of a restored request ends with that request's records, also if it had reopened.
 
 **Cost.** A new record. The tracer reads one more record for each step that updates a field with a lost operation. From a cluster's second repair on, a worklist and the expiry read all reconcilers' steps.
 

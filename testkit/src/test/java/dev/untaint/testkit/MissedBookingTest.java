@@ -17,6 +17,7 @@ import dev.untaint.api.ValueType;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MissedBookingTest {
     private static final Field<Long> RATE = Field.int64("rate");
     private static final Field<Long> BALANCE = Field.int64("balance");
+    private static final Field<Long> BOOKS_DIRECTLY = Field.int64("books_directly");
     private static final Operation<Long, Long> MULTIPLY = new Operation<>(
             "multiply",
             ValueType.INT64,
@@ -47,6 +49,8 @@ class MissedBookingTest {
     private static final CommandRef<Void, Void> PAY = CommandRef.of("bank", "pay", Void.class);
     private static final CommandRef<Void, Void> PUBLISH = CommandRef.of("bank", "publish", Void.class);
     private static final CommandRef<Long, Void> BOOK = CommandRef.of("bank", "book", Long.class);
+    private static final CommandRef<Long, Void> FORWARD = CommandRef.of("bank", "forward", Long.class);
+    private static final CommandRef<Long, Void> SET_MODE = CommandRef.of("bank", "set_mode", Long.class);
     private static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("bank", "get_balance", Long.class);
     private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
     private static final EffectType<Long> MESSAGE = new EffectType<>("message", Long.class);
@@ -104,6 +108,50 @@ class MissedBookingTest {
             assertThat(cluster.call("ada", GET_BALANCE, "sending", null)).isEqualTo(81);
             assertThat(listOpenRows(cluster, id)).isEmpty();
             assertThat(listOpenRows(cluster, revertId)).isEmpty();
+        }
+    }
+
+    @Test
+    void rowOfAFailedChildIsClosedWhileItsSenderIsUndone() throws InterruptedException {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            cluster.call("accomplice", SET_MODE, "forwarding", 0L);
+            forgeRate(cluster, "forwarding", PAY);
+            String replayId = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
+            assertThat(listOpenRows(cluster, replayId)).contains("reconciliation_failed book -19");
+
+            String removalId = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("accomplice")));
+
+            assertThat(listOpenRows(cluster, replayId)).containsExactly("changed payout 99");
+            assertThat(listOpenRows(cluster, removalId)).containsExactly("reconciliation_failed forward -19");
+
+            String revertId = runRepair(cluster, RepairRequest.revert(removalId));
+
+            assertThat(listOpenRows(cluster, replayId)).containsExactly("changed payout 99");
+            assertThat(listOpenRows(cluster, removalId)).isEmpty();
+            assertThat(listOpenRows(cluster, revertId)).containsExactly("reconciliation_failed book -19");
+        }
+    }
+
+    @Test
+    void rowWarnsThatARerunSenderMayHaveBookedItsAmount() throws InterruptedException {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            String id = undoChildAndRerunSender(cluster);
+
+            assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(id) + "/worklist"))
+                    .singleElement()
+                    .satisfies(row -> assertThat(row.path("error").asString()).contains("may already be booked"));
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the rows of the booked amount")
+    void rowOfAnUndoneChildIsClosedOnceItsSenderBooksDirectly() throws InterruptedException {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            String id = undoChildAndRerunSender(cluster);
+
+            assertThat(listOpenRows(cluster, id))
+                    .as("the rows of the booked amount")
+                    .isEmpty();
         }
     }
 
@@ -166,6 +214,19 @@ class MissedBookingTest {
             assertThat(listOpenRows(cluster, replayId)).isEmpty();
             assertThat(listOpenRows(cluster, revertId)).isEmpty();
         }
+    }
+
+    /** Returns the id of the removal that has undone the child. The rerun sender books the amount and sends nothing. */
+    private static String undoChildAndRerunSender(TestCluster cluster) throws InterruptedException {
+        cluster.call("admin", SET_MODE, "forwarding", 1L);
+        cluster.call("accomplice", SET_MODE, "forwarding", 0L);
+        cluster.call("depositor", BOOK, "forwarding", 100L);
+        forgeRate(cluster, "forwarding", PAY);
+        runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
+        String id = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("depositor")));
+        runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("accomplice")));
+        assertThat(cluster.call("ada", GET_BALANCE, "forwarding", null)).isEqualTo(-19);
+        return id;
     }
 
     private static void forgeRate(TestCluster cluster, String key, CommandRef<Void, Void> command)
@@ -232,6 +293,17 @@ class MissedBookingTest {
                         },
                         PUBLIC,
                         RESUBMITTABLE)
+                .voidCommand(SET_MODE, (context, mode) -> context.set(BOOKS_DIRECTLY, mode), PUBLIC)
+                .voidCommand(
+                        FORWARD,
+                        (context, cents) -> {
+                            if (context.getOrDefault(BOOKS_DIRECTLY, 0L) == 1) {
+                                context.add(BALANCE, cents);
+                            } else {
+                                context.send(BOOK, context.key(), cents);
+                            }
+                        },
+                        RESUBMITTABLE)
                 .query(GET_BALANCE, context -> context.getOrDefault(BALANCE, 0L), PUBLIC)
                 .causalEffect(MESSAGE, (_, _, cause) -> tokens.add(cause))
                 .effect(PAYOUT, (_, _) -> {})
@@ -239,6 +311,8 @@ class MissedBookingTest {
                     long cents = requireNonNullElse(after, 0L) - requireNonNullElse(before, 0L);
                     if (context.key().equals("sending")) {
                         context.send(BOOK, context.key(), cents);
+                    } else if (context.key().equals("forwarding")) {
+                        context.send(FORWARD, context.key(), cents);
                     } else {
                         context.add(BALANCE, cents);
                     }

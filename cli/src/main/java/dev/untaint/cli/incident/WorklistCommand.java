@@ -70,6 +70,7 @@ final class WorklistCommand implements Callable<Integer> {
                                 "sign_off/actor",
                                 "sign_off/note",
                                 "later_status",
+                                "error",
                                 "repeated",
                                 "ambiguous",
                                 "digest",

@@ -11,8 +11,10 @@ import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -89,16 +91,23 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     static RetainedWorklists collectRecords(
             History history, MissingBookings bookings, int lastEpoch, long fromOffset, long toOffset) {
         Collector collector = new Collector(0);
+        Set<Long> closedRequestIds = new HashSet<>();
         bookings.visitRows(fromOffset, toOffset, row -> {
             if (row.events().isEmpty()) {
                 int epoch = row.failure().epoch();
                 byte[] record = StreamRecord.CODEC.encode(row.failure());
                 collector.add(new Entry(row.offset(), epoch, epoch, row.shardId(), record, 0, 0, List.of()));
+            } else {
+                // An event closes all earlier rows of its request, so also that of its first failure.
+                closedRequestIds.add(row.failure().requestId());
             }
         });
         for (int epoch = 1; epoch <= lastEpoch; epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, toOffset, stored -> {
-                if (stored.record() instanceof StreamRecord.RepairRecord record && isNeeded(record)) {
+                if (stored.record() instanceof StreamRecord.RepairRecord record
+                        && isNeeded(record)
+                        && !(record instanceof StreamRecord.ReconcilerChildFailed failure
+                                && closedRequestIds.contains(failure.requestId()))) {
                     collector.add(new Entry(
                             stored.offset(),
                             record.epoch(),

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the reconcilers and their descendants in one group whose bookings a later repair has taken away. Such a request
  * has a row on the worklist of each repair that removes it or makes it fail. One that fails when it first runs has a
- * {@link StreamRecord.ReconcilerChildFailed} record instead. One thread uses it at a time.
+ * {@link StreamRecord.ReconcilerChildFailed} record, which is its first row. That row is visited only if it has
+ * events. One thread uses it at a time.
  */
 public final class MissingBookings {
     private static final int MAX_ERROR_LENGTH = 300;
@@ -66,6 +67,9 @@ public final class MissingBookings {
         byte[] input;
 
         @Nullable String error;
+
+        /** The record of a request that has failed when it first ran. */
+        StreamRecord.@Nullable ReconcilerChildFailed firstFailure;
 
         /** A failed request keeps the steps before its last. */
         boolean hasSeveralSteps;
@@ -150,10 +154,26 @@ public final class MissingBookings {
                     && step.outcome() != null) {
                 booking.error = describeFailure(step.outcome(), new byte[0]);
                 booking.hasSeveralSteps = step.details().stepIndex() > 0;
+                if (step.outcome() != Outcome.OK && step.request().isReconcilerDescendant()) {
+                    loadFirstFailure(booking, step.epoch(), later.offset());
+                }
             }
             return true;
         });
         listRows(stored, booking).forEach(visitor);
+    }
+
+    /** The record directly follows the request's last step, which is at {@code stepOffset}, in its shard's stream. */
+    private void loadFirstFailure(Booking booking, int epoch, long stepOffset) {
+        history.find(Index.REPAIR, Terms.ofRepair(epoch), stepOffset, endOffset, stored -> {
+            if (stored.record() instanceof StreamRecord.ReconcilerChildFailed failure
+                    && failure.requestId() == booking.request.id()) {
+                booking.firstFailure = failure;
+                booking.error = failure.error();
+                return false;
+            }
+            return true;
+        });
     }
 
     /** A child that a replay has added has no step, so its first revision stands for one. */
@@ -197,8 +217,10 @@ public final class MissingBookings {
     private List<Row> listRows(StoredRecord first, Booking booking) {
         Map<Integer, CallRevision> revisions = revisionsByRequestId.getOrDefault(booking.request.id(), Map.of());
         List<Row> rows = new ArrayList<>();
-        boolean hasFailedLive = booking.error != null;
-        State before = hasFailedLive ? State.FAILED : State.BOOKED;
+        if (booking.firstFailure != null) {
+            rows.add(new Row(first.offset(), first.shardId(), booking.firstFailure, new ArrayList<>()));
+        }
+        State before = booking.error == null ? State.BOOKED : State.FAILED;
         for (int index = 0; index < closures.size(); index++) {
             int epoch = closures.get(index).epoch();
             boolean hadSteps = booking.hasSeveralSteps;
@@ -209,7 +231,7 @@ public final class MissingBookings {
             State after = getState(booking, closures.subList(0, index + 1));
             boolean isListed = switch (after) {
                 case BOOKED, WAIVED -> false;
-                case FAILED -> !hasFailedLive && (before == State.BOOKED || before == State.WAIVED);
+                case FAILED -> before == State.BOOKED || before == State.WAIVED;
                 case REMOVED -> before == State.FAILED ? hadSteps : before != State.REMOVED;
             };
             if (isListed) {
@@ -223,6 +245,7 @@ public final class MissingBookings {
             }
             before = after;
         }
+        rows.removeIf(row -> row.events.isEmpty() && row.failure.equals(booking.firstFailure));
         return rows;
     }
 

@@ -34,7 +34,7 @@ const MEANINGS_BY_STATUS = new Map([
   ["changed", "Attempted. The repaired history has another payload, which is not executed."],
   ["held", "Not executed. Release it, or sign it off to discard it."],
   ["held_child", "A child request that has not run. Release it, or sign it off to discard it."],
-  ["reconciliation_failed", "A reconciler, or a child request of one, has failed: book the difference."],
+  ["reconciliation_failed", "A reconciler or its child failed or is undone. Book the amount, unless already booked."],
   ["missing_consequence", "This command was undone or refused, although its cause is unchanged: send it again."],
   ["changed_effect", "Withheld, not executed: it differs from an effect that an earlier run may have executed."],
   ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
