@@ -186,6 +186,7 @@ public final class Simulation {
                                 .filter(_ -> cluster.getNetwork().hasCallsInTransit()),
                         Stream.of("a repetition of a command").filter(_ -> clients.hasScheduledRepetitions()),
                         Stream.of("a layout change").filter(_ -> durableState.hasTransfer()),
+                        Stream.of("a log group with an outdated layout").filter(_ -> !durableState.isLayoutFollowed()),
                         durableState.getRepairs().stream().filter(Simulation::isUnfinished),
                         clients.getRequests().stream().filter(ClientRequest::isPending),
                         durableState.getStreams().stream().filter(stream -> hasWork(stream.summary(), durableState)),

@@ -11,6 +11,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
@@ -122,6 +123,25 @@ class GrowthTest {
         scenario.waitForDone();
 
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(12));
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void changeFeedIsCompleteOnceALaggingGroupHasTheMove() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        scenario.getCluster().startGroup();
+        completeChange(new LayoutChange.AddGroup(2));
+        Scenario.Hold directives =
+                scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.GroupDirective directive
+                        && NodeIds.getGroup(envelope.receiver()) == 2
+                        && directive.layout().changes().size() == 2);
+        completeChange(new LayoutChange.MoveStream(0, 1));
+        scenario.runCommand(USER, A, set(10));
+        assertThat(durableState.hasTransfer()).isFalse();
+        assertThat(durableState.findCommonTopology()).isNull();
+
+        scenario.getCluster().getEvents().schedule(3_000_000, directives::discard);
+
         scenario.assertPromisesHold();
     }
 
