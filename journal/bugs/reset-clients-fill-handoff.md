@@ -8,4 +8,11 @@
 
 **Fix.** Closing a connection takes its request out of the queued task, unless that has started. The empty task, of about 40 bytes, stays until the shard's loop reaches it.
 
-**Test.** `IngressTest.dropsAQueuedCallWhoseConnectionIsReset`.
+**That fix was incomplete.** After an ordinary close, the connection is only half closed, and its client may still read the response. So its call stayed queued, and the same load still exhausted the heap.
+The limit of connections does not allow for 12 KB of headers on each, and no budget counted the head of a request that was not pipelined.
+
+**Second fix.** `RequestQueue` counts each queued request's head, its body and an estimated 2 KiB for its connection. From an eighth of the heap on, the HTTP loop responds with 429.
+The last admitted call may exceed the bound, so an empty queue admits any size. Health checks and metrics have a separate queue.
+With 128 MiB, in one run each, the shard survived 25 s of that load. It answered a command 4.7 s after the load with ordinary closes (43,733 refusals), and at once with resets.
+
+**Tests.** `IngressTest.dropsAQueuedCallWhoseConnectionIsReset` and `refusesCallsWhileAHalfClosedOneFillsTheQueue`.

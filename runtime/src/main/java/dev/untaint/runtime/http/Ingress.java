@@ -10,8 +10,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ingress implements RequestHandler {
     private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^(?i)https?://[^/]+");
+    private static final int QUEUE_HEAP_DIVISOR = 8;
 
     private final IngressBackend backend;
-    private final NodeEventLoop shardLoop;
-    private final LoopHandoff calls;
+    private final RequestQueue calls;
+    /** Separate, so that a full queue of calls refuses no health check. */
+    private final RequestQueue resourceRequests;
+
     private final LoopHandoff responses;
 
     /** One request, on the shard's loop. It gets exactly one response, also if the backend throws. */
@@ -36,6 +37,11 @@ public final class Ingress implements RequestHandler {
 
         PendingRequest(Responder respond) {
             this.respond = respond;
+        }
+
+        /** Only for the HTTP loop. */
+        void enqueueAction(RequestQueue queue, long requestBytes, Runnable action) {
+            queue.enqueueRequest(requestBytes, respond, () -> runBackend(action));
         }
 
         void runBackend(Runnable action) {
@@ -58,9 +64,13 @@ public final class Ingress implements RequestHandler {
     }
 
     public Ingress(IngressBackend backend, NodeEventLoop httpLoop, NodeEventLoop shardLoop) {
+        this(backend, httpLoop, shardLoop, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR);
+    }
+
+    Ingress(IngressBackend backend, NodeEventLoop httpLoop, NodeEventLoop shardLoop, long maxQueuedBytes) {
         this.backend = backend;
-        this.shardLoop = shardLoop;
-        calls = new LoopHandoff(httpLoop, shardLoop);
+        calls = new RequestQueue(new LoopHandoff(httpLoop, shardLoop), maxQueuedBytes);
+        resourceRequests = new RequestQueue(shardLoop, maxQueuedBytes);
         responses = new LoopHandoff(shardLoop, httpLoop);
     }
 
@@ -68,6 +78,7 @@ public final class Ingress implements RequestHandler {
     public void handle(HttpRequest head, byte[] body, Responder respond) {
         String path = getPath(head.uri());
         PendingRequest request = new PendingRequest(respond);
+        long requestBytes = RequestBuffer.estimateHeadBytes(head) + body.length;
         if (!head.method().equals(HttpMethod.POST) || !path.startsWith(CallRequest.PATH_PREFIX)) {
             Supplier<FullHttpResponse> resource = findResource(head.method(), path);
             if (resource == null) {
@@ -75,7 +86,7 @@ public final class Ingress implements RequestHandler {
                 return;
             }
             // It waits behind no call, but gets no response from a shard whose loop hangs.
-            enqueueRequest(shardLoop::execute, request, () -> {
+            request.enqueueAction(resourceRequests, requestBytes, () -> {
                 FullHttpResponse response = resource.get();
                 request.sendResponse(() -> response);
             });
@@ -83,32 +94,13 @@ public final class Ingress implements RequestHandler {
         }
         try {
             CallRequest call = CallRequest.parse(path, head, body);
-            enqueueRequest(
+            request.enqueueAction(
                     calls,
-                    request,
+                    requestBytes,
                     () -> backend.submit(call, response -> request.sendResponse(() -> toHttp(response))));
         } catch (UntaintException e) {
             respond.accept(toHttp(e));
         }
-    }
-
-    /**
-     * A request whose connection closes while it is queued never starts, and its task keeps nothing of it. Otherwise
-     * clients that reset their connections and retry would fill the heap.
-     */
-    private static void enqueueRequest(Executor queue, PendingRequest request, Runnable action) {
-        var queuedStart = new AtomicReference<@Nullable Runnable>(() -> request.runBackend(action));
-        request.respond.setCloseListener(() -> {
-            if (queuedStart.getAndSet(null) != null) {
-                request.respond.accept(Responses.createError(ErrorCode.OVERLOADED, "the request has not started"));
-            }
-        });
-        queue.execute(() -> {
-            Runnable start = queuedStart.getAndSet(null);
-            if (start != null) {
-                start.run();
-            }
-        });
     }
 
     /** Returns the path of a {@code target} in origin form or absolute form (RFC 9112, 3.2). */

@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes tasks from one event loop to another, in order. A batch of them costs one wake-up. The limit of connections
- * bounds the number of those that have a request. Only the source loop calls {@link #execute}.
+ * Passes tasks from one event loop to another, in order. A batch of them costs one wake-up. {@link RequestQueue}
+ * bounds those that have a request. Only the source loop calls {@link #execute}.
  *
  * <p>A turn of the target loop runs only the tasks that had arrived at its start, and for a bounded time. The first
  * steps of calls run on the shard's loop, so a burst would otherwise delay its heartbeats until its lease ends.

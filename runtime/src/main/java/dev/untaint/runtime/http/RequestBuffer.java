@@ -31,14 +31,20 @@ final class RequestBuffer {
         return declaredBytes > maxBodyBytes || chunkBytes > maxBodyBytes - bodyBytes;
     }
 
-    /** Counts the head of a pipelined request. The connection limit bounds the other heads. */
-    boolean tryReserveHead(HttpRequest head) {
+    /** Returns the approximate heap size of the parsed {@code head}. */
+    static long estimateHeadBytes(HttpRequest head) {
         long bytes = HEAD_OVERHEAD_BYTES + (long) head.uri().length();
         for (Map.Entry<String, String> header : head.headers()) {
             bytes += HttpLimits.HEADER_OVERHEAD_BYTES
                     + header.getKey().length()
                     + header.getValue().length();
         }
+        return bytes;
+    }
+
+    /** Counts the head of a pipelined request. {@link RequestQueue} and the connection limit bound the other heads. */
+    boolean tryReserveHead(HttpRequest head) {
+        long bytes = estimateHeadBytes(head);
         if (!reservation.tryResize(bytes, bytes)) {
             return false;
         }

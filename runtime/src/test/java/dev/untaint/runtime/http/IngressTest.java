@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -266,6 +267,40 @@ class IngressTest implements IngressBackend {
         assertThat(requests).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6000,1", "1,6000"})
+    void refusesCallsWhileAHalfClosedOneFillsTheQueue(int cookieBytes, int bodyBytes) throws IOException {
+        server.close();
+        var ingress = new Ingress(this, httpLoop, loop, 5_000);
+        var handledCount = new AtomicInteger();
+        server = startServer(HttpLimits.create(100, 6_000), (head, body, respond) -> {
+            ingress.handle(head, body, respond);
+            handledCount.incrementAndGet();
+        });
+        String request =
+                formatPost("/v1/s/k/echo", "Cookie: " + "c".repeat(cookieBytes) + "\r\n", "1".repeat(bodyBytes));
+        var shardRelease = new Semaphore(0);
+        loop.execute(shardRelease::acquireUninterruptibly);
+        try (Socket queued = connect();
+                Socket healthCheck = connect()) {
+            try {
+                write(queued, request);
+                queued.shutdownOutput();
+                await().until(() -> handledCount.get() == 1);
+                assertThat(exchange(request)).contains(" 429 ", "5000 bytes of queued requests");
+                write(healthCheck, HEALTH_CHECK);
+                await().until(() -> handledCount.get() == 3);
+            } finally {
+                shardRelease.release();
+            }
+            assertThat(readResponse(queued)).startsWith("HTTP/1.1 200");
+            assertThat(readResponse(healthCheck)).startsWith("HTTP/1.1 200");
+        }
+
+        assertThat(exchange(request)).startsWith("HTTP/1.1 200");
+        assertThat(requests).hasSize(2);
+    }
+
     @Test
     void respondsIfTheBackendThrows() throws IOException {
         assertThat(exchange(formatPost("/v1/s/k/throw", "", "1"))).contains(" 500 ", "outcome_unknown");
@@ -453,12 +488,12 @@ class IngressTest implements IngressBackend {
     }
 
     private HttpServer startServer(HttpLimits limits) {
+        return startServer(limits, new Ingress(this, httpLoop, loop));
+    }
+
+    private HttpServer startServer(HttpLimits limits, RequestHandler handler) {
         return new HttpServer(
-                httpLoop,
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                limits,
-                new Ingress(this, httpLoop, loop),
-                null);
+                httpLoop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limits, handler, null);
     }
 
     private Socket connect() throws IOException {
