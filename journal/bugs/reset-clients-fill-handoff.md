@@ -16,3 +16,7 @@ The last admitted call may exceed the bound, so an empty queue admits any size. 
 With 128 MiB, in one run each, the shard survived 25 s of that load. It answered a command 4.7 s after the load with ordinary closes (43,733 refusals), and at once with resets.
 
 **Tests.** `IngressTest.dropsAQueuedCallWhoseConnectionIsReset` and `refusesCallsWhileAHalfClosedOneFillsTheQueue`.
+
+**Still open.** A starved shard holds calls in `HostedShard`, presumably while it has no lease, and so drains the queue at once. Neither the close listener nor the queue's bound reaches those calls, and each retains its connection.
+They run later, although their clients have gone. Before the second fix, a tester found 3,500 to 5,500 of them, and in six runs with resets a command waited from 0 to over 40 s after the load.
+With ordinary closes, the version before the HTTP loop also ran out of heap, in a run of 50 s.
