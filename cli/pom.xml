@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>dev.untaint</groupId>
+      <artifactId>untaint-rocksdb</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
       <artifactId>untaint-runtime</artifactId>
     </dependency>
     <dependency>

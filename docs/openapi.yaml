@@ -99,7 +99,7 @@ paths:
       parameters:
         - {name: service, in: path, required: true, schema: {type: string}}
         - {name: first_line, in: query, schema: {type: integer}, description: The number of the first line in errors.}
-        - {name: import_id, in: query, schema: {type: string}, description: 'Up to 64 letters, digits, `-` and `_`. For 24 hours, calls with the same id and `first_line` set equal fields of a key only once.'}
+        - {name: import_id, in: query, schema: {type: string}, description: 'Up to 64 letters, digits, `-` and `_`. For 24 hours, a call skips each field to which a call with the same id has last given the same value.'}
       requestBody:
         required: true
         content:

@@ -24,7 +24,7 @@ Tickets are in memory, end with the session, and expire after 30 s without use.
 
 **Symptom.** A batch failed at its last line. Clients added 5 to each of the 200 keys that it had set, and the resumed import set all of them back.
 
-**Fix.** An import has an id, and each of its commands an idempotency key: that id, the batch's first line, and a digest of the key's fields. So the journal of keyed commands makes it run once, across restarts and splits.
+**First fix,** replaced [below](#the-replacement). An import has an id, and each of its commands an idempotency key: that id, the batch's first line, and a digest of the key's fields. So the journal of keyed commands makes it run once, across restarts and splits.
 A deliberate second import has another id, which answers the objection above. The command refuses an id that is older than 23 hours, since the keys last for 24.
 
 | rejected | why |
@@ -45,12 +45,31 @@ A model-run tester then showed that the fix is incomplete. An idempotency key ha
 |---|---|
 | Leave the first line out of the key | A file that sets a key to A, B and A in three batches would end with B. |
 | Use each line's own number | Deleting the bad line, the most common correction, would shift all later ones. |
-| Number the occurrences of equal lines | Right, but the command must then parse all earlier lines and keep a digest of each. It is not built. |
-
-`StateCommandTest.resumedImportSkipsAKeyThatACorrectionMovesToTheNextBatch` is expected to fail.
+| Number the occurrences of equal lines | Right, but the command must then parse all earlier lines and keep a digest of each. It also skips a correction that is taken back. |
 
 The same tester found that a resumed import repeated its failure for 24 hours, although the operator had raised `max_value_bytes`: the failed step was recorded under the idempotency key.
 Such a step has written nothing, so the next attempt now replaces it, as after `UNAVAILABLE`. `StateCommandTest.resumedImportRunsAFailedKeyAgain` shows it.
-An import that a repair has undone still cannot be resumed, although its error suggests that.
+The error of an import that a repair had undone also suggested resuming it.
 
-**Tests.** `ImportTicketsTest`, `AdminGateTest.importOutdatesOnlyImportsThatCouldRevertIt`, and `StateCommandTest.resumedImportSetsOnlyTheKeysThatItsFirstAttemptHasNot`.
+## The replacement
+
+**Cause.** All three faults had one root: an idempotency key says whether a command has *ever* run, but a resumption must know what the import has *last* set. Any identity of a line, however it is numbered, fails for 1, 2, 1.
+
+**Fix.** All commands of an import on one key are runs of one idempotency key. A run's recorded output has a digest of each name and value that it has set.
+The next command reads those outputs, newest first, and sets only the fields that differ. So batches, line numbers and a line's other fields no longer matter. A failed run has no such output, and needs no rule of its own.
+An undone run gives 410, and the command then advises a new import.
+
+A shard cannot tell the A of a repeated file [A, B] from that of an edited file [A]: it must skip the first and set the second. So a resumed command indexes the whole file first, and sends only each field's last value.
+If it fails, it names a line no later than the first from which it has dropped a field, since the operator may delete the line that superseded it.
+
+| rejected | why |
+|---|---|
+| Never set a field that a client has written since the import did | It needs no second pass. But a repeated [A, B] shows A for a while, and a deposit in between then keeps B out. |
+| Keep the index in memory | A file of 100 million keys would need gigabytes, and only when it is resumed. |
+| One cumulative output per key | A key of many lines would write quadratic bytes, and a failed run would hide it. |
+
+**Cost.** 16 more bytes per field in the log, and for 24 hours in the store. A batch waits up to 300 ms for the store if the previous one has set one of its keys. A resumption reads its file twice, and needs temporary disk.
+A caller of the API that starts again from its first batch must drop superseded fields itself.
+
+**Tests.** `ImportTicketsTest`, `AdminGateTest.importOutdatesOnlyImportsThatCouldRevertIt`, and the resumptions in `StateCommandTest`.
+`ResumedImportPropertyTest` edits, interrupts and resumes 24 random files under clients' writes, with other batches each time.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.client.Selector;
 import dev.untaint.examples.script.ScriptApplication;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.testkit.TestCluster;
 import java.io.IOException;
@@ -158,7 +157,6 @@ class StateCommandTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the keys after the resumption")
     void resumedImportSkipsAKeyThatACorrectionMovesToTheNextBatch() throws Exception {
         String movedRow = ROW.formatted("moved");
         String error =
@@ -175,6 +173,21 @@ class StateCommandTest {
         assertThat(runState("export", "s1").requireSuccess())
                 .as("the keys after the resumption")
                 .contains(laterRow);
+    }
+
+    @Test
+    void undoneImportIsNotResumed() throws Exception {
+        String error = importText("s1", ROW.formatted("first") + ROW.formatted("k".repeat(100_000)))
+                .requireFailure();
+        String id = error.substring(error.lastIndexOf(' ')).strip();
+        cluster.repair(Selector.ofPrincipal("untaint:import"));
+
+        for (String row : List.of(ROW.formatted("first"), ROW.formatted("first").replace("1}", "2}"))) {
+            assertThat(importText("s1", row, "--import-id", id).requireFailure())
+                    .contains("cannot be resumed")
+                    .doesNotContain("To resume");
+        }
+        assertThat(runState("export", "s1").requireSuccess()).isEmpty();
     }
 
     @Test

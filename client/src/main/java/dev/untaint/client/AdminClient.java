@@ -322,7 +322,7 @@ public final class AdminClient implements AutoCloseable {
         importState(service, lines, firstLine, UUID.randomUUID().toString());
     }
 
-    /** Calls with the same {@code firstLine} and {@code importId} set equal fields of a key only once in 24 hours. */
+    /** Skips each field to which a call with this {@code importId} has last given the same value, within 24 hours. */
     public void importState(String service, byte[] lines, long firstLine, String importId) throws InterruptedException {
         String path = new Query(getServicePath(service) + "/state")
                 .add("first_line", firstLine)

@@ -4,9 +4,8 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.client.Query;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,7 +20,6 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "state", description = "Lists, exports, imports and follows the state of a service, in JSON Lines.")
 public final class StateCommand {
     private static final int FULL_BATCH_BYTES = 4 << 20;
-    private static final int MAX_LINE_BYTES = 12 << 20;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     @Command(name = "scan", description = "Prints one page of keys with their fields.")
@@ -108,33 +106,34 @@ public final class StateCommand {
             @Option(
                             names = "--import-id",
                             paramLabel = "ID",
-                            description = "Resumes that import, and skips the keys that it has set.")
+                            description = "Resumes that import, and skips the fields that it has set.")
                     @Nullable String resumedId)
             throws InterruptedException {
-        long nextLine = Math.max(1, fromLine);
+        var attempt = new FileImport(file, Math.max(1, fromLine), FULL_BATCH_BYTES);
         ImportId id = resumedId == null ? ImportId.create(Instant.now()) : ImportId.parse(resumedId);
         if (resumedId == null) {
             options.printNote("This is a new import. To resume it, add --import-id " + id);
         }
-        try (AdminClient admin = options.createAdminClient();
-                InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
-            var batches = new LineBatches(input, nextLine, FULL_BATCH_BYTES, MAX_LINE_BYTES);
-            for (byte[] batch = batches.readBatch(); batch.length > 0; batch = batches.readBatch()) {
+        try (AdminClient admin = options.createAdminClient()) {
+            FileImport.BatchSink sink = (lines, firstLine, endLine) -> {
                 if (resumedId != null) {
                     id.requireResumable(Instant.now());
                 }
-                admin.importState(service, batch, nextLine, id.toString());
-                nextLine = batches.getNextLine();
-                options.printNote("Imported up to line " + (nextLine - 1) + ".");
-            }
-            if (nextLine == Math.max(1, fromLine)) {
-                options.printNote(file + " has no line " + nextLine + ", so nothing was imported.");
+                admin.importState(service, lines, firstLine, id.toString());
+                options.printNote("Imported up to line " + (endLine - 1) + ".");
+            };
+            if (!(resumedId == null ? attempt.sendAllFields(sink) : attempt.sendLastValues(sink))) {
+                options.printNote(file + " has no line " + attempt.getResumeLine() + ", so nothing was imported.");
             }
         } catch (IOException error) {
             throw new UncheckedIOException(
-                    "cannot read " + file + ": " + error + describeResumption(nextLine, id), error);
+                    "cannot read " + file + ": " + error + describeResumption(attempt.getResumeLine(), id), error);
         } catch (ApiException error) {
-            throw new IllegalArgumentException(error.getMessage() + describeResumption(nextLine, id), error);
+            String advice = error.getStatus() == HttpURLConnection.HTTP_GONE
+                    ? "\nAn import that a repair has undone cannot be resumed."
+                            + " To set all its keys again, omit --from-line and --import-id."
+                    : describeResumption(attempt.getResumeLine(), id);
+            throw new IllegalArgumentException(error.getMessage() + advice, error);
         }
     }
 

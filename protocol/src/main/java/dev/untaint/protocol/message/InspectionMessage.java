@@ -158,10 +158,10 @@ public sealed interface InspectionMessage extends ShardMessage {
     /**
      * Sets the fields of each of the distinct {@code keys} in a command of its own.
      *
-     * @param batchId the same for all attempts of one batch, which then set each key once; or empty
+     * @param importId the same for all calls of one import, which then set no field to one value twice; or empty
      */
     @Tag(222)
-    record ImportKeys(long inspectionId, long ticket, List<KeyValues> keys, String batchId)
+    record ImportKeys(long inspectionId, long ticket, List<KeyValues> keys, String importId)
             implements InspectionMessage {}
 
     /**

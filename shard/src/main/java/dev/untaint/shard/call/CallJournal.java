@@ -10,8 +10,10 @@ import dev.untaint.model.store.StoredCall;
 import dev.untaint.model.store.Table;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -78,17 +80,21 @@ final class CallJournal {
      * Returns the root call of the newest command with the idempotency key of {@code client}, unless it has expired.
      */
     @Nullable Entry findCommand(CallOwner.Client client) {
-        long[] requestId = {unstoredRequestIds.getOrDefault(new KeyDigest(client), Ids.NONE)};
-        if (requestId[0] == Ids.NONE) {
-            context.store.scan(JournalLayout.createIdempotencyPrefix(client), (key, _) -> {
-                requestId[0] = JournalLayout.parseRunId(key);
-                return true;
-            });
-        }
-        return requestId[0] == Ids.NONE
-                        || Ids.getTimeMillis(requestId[0]) < context.getClusterMillis() - KEY_LIFETIME_MILLIS
-                ? null
-                : findCall(new CallId(requestId[0], ""));
+        Long unstoredId = unstoredRequestIds.get(new KeyDigest(client));
+        List<Long> runIds = unstoredId == null ? listStoredRunIds(client) : List.of(unstoredId);
+        return runIds.isEmpty() || hasExpired(runIds.getLast()) ? null : findCall(new CallId(runIds.getLast(), ""));
+    }
+
+    /** Returns the ids of the stored commands with the idempotency key of {@code client}, oldest first. */
+    List<Long> listStoredRunIds(CallOwner.Client client) {
+        List<Long> runIds = new ArrayList<>();
+        context.store.scan(
+                JournalLayout.createIdempotencyPrefix(client), (key, _) -> runIds.add(JournalLayout.parseRunId(key)));
+        return runIds;
+    }
+
+    private boolean hasExpired(long requestId) {
+        return Ids.getTimeMillis(requestId) < context.getClusterMillis() - KEY_LIFETIME_MILLIS;
     }
 
     /** Returns whether the call has a record, and no durable end. */

@@ -1,11 +1,11 @@
 package dev.untaint.shard.call;
 
-import dev.untaint.model.codec.Codec;
-import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.record.CallId;
 import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.step.CallOutput;
@@ -13,22 +13,22 @@ import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.StepContext;
 import dev.untaint.model.step.StepException;
 import dev.untaint.model.step.StepResult;
-import dev.untaint.model.store.KeyValues;
 import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
 import dev.untaint.protocol.message.InspectionMessage.ImportOpened;
 import dev.untaint.protocol.message.InspectionMessage.KeysImported;
 import dev.untaint.protocol.message.InspectionMessage.OpenImport;
 import dev.untaint.shard.stream.ShardContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one request of an import: for each key, a command of one step that sets its fields. They pass {@link Admission}
- * like any other, so a repair can undo an import. Each has an idempotency key if its batch has an id, so a repetition
- * does not overwrite what clients have written since. Owner thread only.
+ * like any other, so a repair can undo an import. If the import has an id, all its commands on one key are runs of one
+ * idempotency key, and each sets only the {@link ImportedFields} that differ from the earlier runs. So a repetition
+ * does not overwrite what clients have written since, however it divides the lines. Owner thread only.
  */
 public final class KeyImport {
     private static final String NAME = RequestInfo.IMPORT_PRINCIPAL;
     private static final byte[] EMPTY = {};
-    private static final Codec<KeyValues> VALUES_CODEC = Codecs.get(KeyValues.class);
     private static final long BACKLOG_POLL_MILLIS = 10;
     private static final long BACKLOG_TIMEOUT_MILLIS = 10_000;
 
@@ -41,24 +41,50 @@ public final class KeyImport {
     private int runningCount;
 
     /** The command of the key at {@code index}. */
-    private final class Command implements Origin, Execution {
+    final class Command implements Origin, Execution {
         private final int index;
+        private final String key;
+        private final ImportedFields fields;
 
         Command(int index) {
             this.index = index;
+            key = request.keys().get(index).key();
+            fields = new ImportedFields(request.keys().get(index).fields());
+        }
+
+        /** Omits what the earlier runs have set, all of which must be stored. Returns the last successful one. */
+        CallJournal.@Nullable Entry omitImportedFields(CallOwner.Client owner) {
+            // An abandoned call must not change a field either that this one finds correct.
+            parts.importTickets.claimKey(request.ticket(), key, context.getMonotonicMillis());
+            CallJournal.Entry lastRun = null;
+            for (long runId : parts.journal.listStoredRunIds(owner).reversed()) {
+                CallJournal.Entry run = parts.journal.findCall(new CallId(runId, ""));
+                if (run != null
+                        && run.call().output() instanceof RecordedOutput(Outcome outcome, byte[] output)
+                        && outcome == Outcome.OK) {
+                    lastRun = lastRun == null ? run : lastRun;
+                    if (!fields.omitUnchangedFields(output)) {
+                        break;
+                    }
+                }
+            }
+            return lastRun;
+        }
+
+        boolean hasFields() {
+            return !fields.isEmpty();
         }
 
         @Override
         public void resume(StepContext step) {
-            StepResult end = new StepResult.Return(EMPTY);
+            StepResult end = new StepResult.Return(request.importId().isEmpty() ? EMPTY : fields.encodeOutput());
             try {
-                KeyValues values = request.keys().get(index);
-                context.options.limits().checkName("key", values.key());
-                if (!parts.importTickets.claimKey(request.ticket(), values.key(), context.getMonotonicMillis())) {
+                context.options.limits().checkName("key", key);
+                if (!parts.importTickets.claimKey(request.ticket(), key, context.getMonotonicMillis())) {
                     throw new StepException(
                             Outcome.UNAVAILABLE, "the call has expired, or a later import has set the key");
                 }
-                values.fields().forEach(field -> step.put(field.name(), field.value()));
+                fields.listEntries().forEach(field -> step.put(field.name(), field.value()));
             } catch (StepException error) {
                 end = new StepResult.Fail(error.getOutcome(), String.valueOf(error.getMessage()));
             }
@@ -109,14 +135,6 @@ public final class KeyImport {
         }
     }
 
-    /**
-     * A line that an operator has corrected since the first attempt is another command. With its backslash, the key has
-     * no second spelling to look up.
-     */
-    private String createIdempotencyKey(KeyValues values) {
-        return request.batchId() + "\\" + CallOwner.Client.digestInput(VALUES_CODEC.encode(values));
-    }
-
     /** It waits well below the backlog at which the ingress refuses clients' commands. */
     public void start() {
         if (!NodeIds.isLogNode(senderNodeId)
@@ -138,18 +156,11 @@ public final class KeyImport {
             for (int index = 0; index < request.keys().size(); index++) {
                 var command = new Command(index);
                 var info = new RequestInfo(Ids.NONE, Ids.NONE, NAME, TraceId.NONE);
-                var call = new Call(
-                        command,
-                        info,
-                        Call.NO_EPOCH,
-                        "",
-                        request.keys().get(index).key(),
-                        NAME,
-                        EMPTY,
-                        false);
+                var call = new Call(command, info, Call.NO_EPOCH, "", command.key, NAME, EMPTY, false);
                 call.execution = command;
-                if (!request.batchId().isEmpty()) {
-                    call.setIdempotencyKey(createIdempotencyKey(request.keys().get(index)), 0, false);
+                if (!request.importId().isEmpty()) {
+                    // With its backslash, the key has no second spelling to look up.
+                    call.setIdempotencyKey(request.importId() + "\\", 0, false);
                 }
                 parts.runner.startRoot(call);
             }

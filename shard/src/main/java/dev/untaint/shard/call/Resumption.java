@@ -6,7 +6,6 @@ import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
-import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.step.CallOutput;
 import dev.untaint.model.step.DefaultMembers;
 import dev.untaint.model.step.Digests;
@@ -107,6 +106,12 @@ public final class Resumption {
         Outcome childOutcome;
         try {
             entry = attempt.owner instanceof CallOwner.Client ? findCommand(attempt) : parts.journal.findCall(id);
+            if (entry != null && call.execution instanceof KeyImport.Command command) {
+                if (!session.isStored(entry.position())) {
+                    return false;
+                }
+                entry = command.omitImportedFields((CallOwner.Client) attempt.owner);
+            }
             childOutcome =
                     entry == null && attempt.repeated ? parts.inbox.markers.readStoredOutcome(id.requestId()) : null;
         } catch (RuntimeException error) {
@@ -167,7 +172,7 @@ public final class Resumption {
             return false;
         }
         if (attempt.owner instanceof CallOwner.Client) {
-            if (output != null && isReplaceable(call, output.outcome()) && !attempt.resent) {
+            if (output != null && output.outcome() == Outcome.UNAVAILABLE && !attempt.resent) {
                 // That run has written nothing, so this one replaces it.
                 KeyedRun run = Objects.requireNonNull(stored.keyedRun());
                 attempt.abortedRunId = run.followsAbortedRun() ? run.firstRequestId() : Ids.NONE;
@@ -201,14 +206,14 @@ public final class Resumption {
         return true;
     }
 
-    /** The command of an import has one step, which may pass once an operator has raised a limit. */
-    private static boolean isReplaceable(Call call, Outcome outcome) {
-        return outcome == Outcome.UNAVAILABLE
-                || (outcome != Outcome.OK && call.request.principal().equals(RequestInfo.IMPORT_PRINCIPAL));
-    }
-
     /** Continues an admitted call from {@code entry}. */
     void resume(Call call, Attempt attempt, CallJournal.Entry entry) {
+        if (call.execution instanceof KeyImport.Command command && command.hasFields()) {
+            // The admission has shown that no repair has undone the import's last run.
+            prepareNewRun(call, attempt);
+            parts.admission.retryStep(call);
+            return;
+        }
         StoredCall stored = entry.call();
         attempt.entry = null;
         call.committed = true;
@@ -271,10 +276,7 @@ public final class Resumption {
         }
         if (undone && attempt.entry.call().output() == null && !attempt.resent) {
             attempt.abortedRunId = Objects.requireNonNull(call.keyedRun).firstRequestId();
-            attempt.entry = null;
-            call.request = attempt.ownRequest;
-            call.epoch = Call.NO_EPOCH;
-            call.keyedRun = null;
+            prepareNewRun(call, attempt);
             return true;
         } else if (!undone && call.epoch < parts.repair.lookups.getExpiredEpoch()) {
             parts.runner.reject(
@@ -283,6 +285,13 @@ public final class Resumption {
                     "a repair that is past retention may have undone the command with this Idempotency-Key");
         }
         return false;
+    }
+
+    private static void prepareNewRun(Call call, Attempt attempt) {
+        attempt.entry = null;
+        call.request = Objects.requireNonNull(attempt.ownRequest);
+        call.epoch = Call.NO_EPOCH;
+        call.keyedRun = null;
     }
 
     /** Ends a waiting call with a last step whose outcome is unknown, so that its request is listed. */

@@ -68,16 +68,15 @@ public final class ImportEndpoint {
         if (importId != null && !IMPORT_ID.matcher(importId).matches()) {
             throw ApiException.createInvalid("import_id must match " + IMPORT_ID + ", but is " + importId);
         }
-        // Equal lines in two batches of one import are two commands.
-        String batchId = importId == null ? "" : importId + " " + firstLine;
         var input = new StateLines(
                 context.bodyAsBytes(), services.cluster().get().settings().maxValueBytes(), services.callMemory());
         try (var _ = input.reserveMemory()) {
-            applyLines(context, service, input.parseLines(firstLine), firstLine, batchId);
+            applyLines(
+                    context, service, input.parseLines(firstLine), firstLine, Objects.requireNonNullElse(importId, ""));
         }
     }
 
-    private void applyLines(Context context, String service, Collection<Line> lines, long firstLine, String batchId)
+    private void applyLines(Context context, String service, Collection<Line> lines, long firstLine, String importId)
             throws IOException {
         Topology topology = services.getTopology();
         Map<ShardInfo, List<Line>> linesByShard = lines.stream()
@@ -112,7 +111,7 @@ public final class ImportEndpoint {
                         entry -> importShard(
                                 entry.getKey(),
                                 Objects.requireNonNull(tickets.get(entry.getKey())),
-                                batchId,
+                                importId,
                                 entry.getValue())))
                 .toList();
         Optional<ApiException> failure =
@@ -124,13 +123,13 @@ public final class ImportEndpoint {
     }
 
     /** Returns the first failure. */
-    private Optional<ApiException> importShard(ShardInfo shard, long ticket, String batchId, List<Line> lines) {
+    private Optional<ApiException> importShard(ShardInfo shard, long ticket, String importId, List<Line> lines) {
         Deque<CompletableFuture<Optional<ApiException>>> running = new ArrayDeque<>();
         Optional<ApiException> failure = Optional.empty();
         for (int start = 0; (start < lines.size() && failure.isEmpty()) || !running.isEmpty(); ) {
             if (start < lines.size() && failure.isEmpty() && running.size() < MAX_REQUESTS_PER_SHARD) {
                 List<Line> part = takePart(lines.subList(start, lines.size()));
-                running.add(sendPart(shard, ticket, batchId, part));
+                running.add(sendPart(shard, ticket, importId, part));
                 start += part.size();
             } else {
                 Optional<ApiException> result = running.remove().join();
@@ -149,12 +148,12 @@ public final class ImportEndpoint {
     }
 
     private CompletableFuture<Optional<ApiException>> sendPart(
-            ShardInfo shard, long ticket, String batchId, List<Line> part) {
+            ShardInfo shard, long ticket, String importId, List<Line> part) {
         List<KeyValues> keys = part.stream().map(Line::values).toList();
         return services.replicas()
                 .getInspections()
                 .queryShard(
-                        shard.id(), id -> new ImportKeys(id, ticket, keys, batchId), KeysImported.class, SHARD_TIMEOUT)
+                        shard.id(), id -> new ImportKeys(id, ticket, keys, importId), KeysImported.class, SHARD_TIMEOUT)
                 .thenApply(response -> response.isEmpty()
                         ? Optional.of(createNoResponseError(shard))
                         : findFailure(response.get(), part));
@@ -171,7 +170,8 @@ public final class ImportEndpoint {
         return switch (response.outcome()) {
             case OK -> Optional.empty();
             case INVALID_REQUEST, HANDLER_FAILED -> Optional.of(ApiException.createInvalid(message));
-            case PRINCIPAL_CONTAINED, REQUEST_UNDONE -> Optional.of(ApiException.createConflict(message));
+            case PRINCIPAL_CONTAINED -> Optional.of(ApiException.createConflict(message));
+            case REQUEST_UNDONE -> Optional.of(ApiException.createExpired(message));
             case OVERLOADED, UNAVAILABLE, OUTCOME_UNKNOWN -> Optional.of(ApiException.createUnavailable(message));
         };
     }
