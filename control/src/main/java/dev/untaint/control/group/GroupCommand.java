@@ -92,7 +92,11 @@ sealed interface GroupCommand {
     @Tag(71)
     record SkipRepair(StreamMessage.Commit commit) implements GroupCommand {}
 
-    /** After an accepted loss, the group has the cluster's layout, policy and epoch again. */
+    /**
+     * After an accepted loss, the group has the cluster's layout, policy and epoch again.
+     *
+     * @param firstIntactTransferId no transfer from this one on had begun at the loss; 0 in earlier releases
+     */
     @Tag(72)
-    record FinishResumption() implements GroupCommand {}
+    record FinishResumption(@Since(13) long firstIntactTransferId) implements GroupCommand {}
 }

@@ -47,6 +47,7 @@ final class GroupLayout {
     private CopiedRanges ranges;
     private int copyCount;
     private long abortedSequence;
+    private long firstIntactTransferId;
     private @Nullable Seal seal;
     private @Nullable IncomingCopy incoming;
 
@@ -66,6 +67,7 @@ final class GroupLayout {
         ranges = snapshot.ranges();
         copyCount = snapshot.copyCount();
         abortedSequence = snapshot.abortedSequence();
+        firstIntactTransferId = snapshot.firstIntactTransferId();
         seal = snapshot.seal();
         incoming = snapshot.incoming();
         for (StoredStream stream : snapshot.streams()) {
@@ -86,7 +88,8 @@ final class GroupLayout {
                 copyCount,
                 abortedSequence,
                 seal,
-                incoming);
+                incoming,
+                firstIntactTransferId);
     }
 
     /** Returns the shard whose stream {@code change} copies, or -1. */
@@ -329,6 +332,17 @@ final class GroupLayout {
     /** Records the digest of a shard that opens its stream. */
     void pinInitialDigest(long digest) {
         initialDigest = digest;
+    }
+
+    void setFirstIntactTransferId(long transferId) {
+        firstIntactTransferId = transferId;
+    }
+
+    /** Returns whether the transfer that has brought the stream began after the group's last accepted loss. */
+    boolean hasArrivedAfterLoss(int shardId) {
+        return firstIntactTransferId != 0
+                && !state.getLineage().isResuming()
+                && getStoredStream(shardId).transferId() >= firstIntactTransferId;
     }
 
     void removeExpiredRanges(long expiredOffset) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes those of {@code followed}, and the transfer's once this group has sealed or completed it
  * @param copyCount the stream ids that copies have used
  * @param abortedSequence the last {@link LayoutState#sequence} whose handover this group has aborted
+ * @param firstIntactTransferId see {@link GroupCommand.FinishResumption}
  */
 public record GroupLayoutSnapshot(
         long initialDigest,
@@ -27,9 +28,10 @@ public record GroupLayoutSnapshot(
         int copyCount,
         long abortedSequence,
         @Nullable Seal seal,
-        @Nullable IncomingCopy incoming) {
-    static final GroupLayoutSnapshot EMPTY =
-            new GroupLayoutSnapshot(0, LayoutState.INITIAL, List.of(), List.of(), CopiedRanges.EMPTY, 0, 0, null, null);
+        @Nullable IncomingCopy incoming,
+        @Since(13) long firstIntactTransferId) {
+    static final GroupLayoutSnapshot EMPTY = new GroupLayoutSnapshot(
+            0, LayoutState.INITIAL, List.of(), List.of(), CopiedRanges.EMPTY, 0, 0, null, null, 0);
 
     /** The source's decision to hand over: the copy ends at {@code endOffset}. */
     public record Seal(long endOffset, CopyPage.Handover handover) {}

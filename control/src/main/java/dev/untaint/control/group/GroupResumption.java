@@ -91,7 +91,8 @@ final class GroupResumption {
         var commit = directive.commit();
         if (commit == null || state.getEpoch() >= commit.epoch()) {
             if (directive.policy().holdsEffectsEverywhere() || !needsEffectsHeld()) {
-                propose(new GroupCommand.FinishResumption());
+                propose(new GroupCommand.FinishResumption(
+                        state.getLayout().getFollowed().sequence() + 1));
             }
         } else if (state.findUnfinished() == null) {
             copyNextRepair();

@@ -120,7 +120,10 @@ final class GroupState {
                 commits.add(commit);
                 prepared = null;
             }
-            case GroupCommand.FinishResumption _ -> lineage.finishResumption();
+            case GroupCommand.FinishResumption(long firstIntactTransferId) -> {
+                lineage.finishResumption();
+                layout.setFirstIntactTransferId(firstIntactTransferId);
+            }
             case AppendRecords append -> applyAppend(append);
             case GroupCommand.Close(int shardId, long writerEpoch) -> {
                 if (getStream(shardId).writerEpoch() == writerEpoch) {

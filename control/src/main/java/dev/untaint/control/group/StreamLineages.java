@@ -47,10 +47,12 @@ public final class StreamLineages {
         lineages.put(shardId, new Entry(shardId, lineage, getEntry(shardId).lossMillis));
     }
 
-    /** Returns the time of the last accepted loss of this group, or of one that held the stream before, or 0. */
+    /** Returns the time of the last accepted loss of a group that held or was receiving the stream then, or 0. */
     long getLossMillis(int shardId) {
-        return Math.max(
-                getEntry(shardId).lossMillis, state.getLineage().getAcceptance().timeMillis());
+        long inheritedMillis = getEntry(shardId).lossMillis;
+        return state.getLayout().hasArrivedAfterLoss(shardId)
+                ? inheritedMillis
+                : Math.max(inheritedMillis, state.getLineage().getAcceptance().timeMillis());
     }
 
     void inheritLoss(int shardId, long lossMillis) {
