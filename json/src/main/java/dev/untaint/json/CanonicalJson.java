@@ -150,7 +150,7 @@ public final class CanonicalJson {
         String text = JsonCodec.decodeText(json);
         try (JsonParser parser = JsonCodec.MAPPER.createParser(text.toCharArray())) {
             parser.nextToken();
-            var reader = new CanonicalReader(sources, text, parser);
+            var reader = new CanonicalReader(sources, text, parser, !JsonMarker.isMarked(json));
             Object value = reader.readValue(StoredType.describeRoot(type));
             if (parser.nextToken() != null) {
                 throw new UnstorableValueException("text follows its JSON");

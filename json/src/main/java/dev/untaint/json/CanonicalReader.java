@@ -30,13 +30,15 @@ final class CanonicalReader {
      * @param knownJson the encoding of its fields after the decoding, or null if that is {@code storedJson}
      * @param unknownMembers the JSON of the members that its class lacks, by name
      * @param typeId its stored type id, if its class has another one
+     * @param isImported no {@link CanonicalWriter} has chosen the order of its members
      */
     record Source(
             Class<?> type,
             CharSequence storedJson,
             @Nullable String knownJson,
             Map<String, String> unknownMembers,
-            @Nullable String typeId) {
+            @Nullable String typeId,
+            boolean isImported) {
         /** Returns whether the fields had the JSON that {@code output} has from {@code start} on. */
         boolean matchesFields(StringBuilder output, int start) {
             String json = knownJson == null ? storedJson.toString() : knownJson;
@@ -55,12 +57,14 @@ final class CanonicalReader {
     private final Deque<Object> enclosingObjects = new ArrayDeque<>(0);
     private final String json;
     private final JsonParser parser;
+    private final boolean isImported;
 
     /** The reader adds to {@code sources}, which is by identity, unless that is null. */
-    CanonicalReader(@Nullable Map<Object, Source> sources, String json, JsonParser parser) {
+    CanonicalReader(@Nullable Map<Object, Source> sources, String json, JsonParser parser, boolean isImported) {
         this.sources = sources;
         this.json = json;
         this.parser = parser;
+        this.isImported = isImported;
     }
 
     /** Reads from the parser's current token to the value's last one. */
@@ -81,7 +85,12 @@ final class CanonicalReader {
             sources.computeIfPresent(
                     value,
                     (_, source) -> new Source(
-                            source.type, source.storedJson, source.knownJson, source.unknownMembers, typeId));
+                            source.type,
+                            source.storedJson,
+                            source.knownJson,
+                            source.unknownMembers,
+                            typeId,
+                            isImported));
         }
         return value;
     }
@@ -185,7 +194,8 @@ final class CanonicalReader {
                     CharBuffer.wrap(json, startOffset, getTokenOffset() + 1),
                     isExact ? null : new CanonicalWriter(sources, null, false).writeOwnMembers(value, storedClass),
                     unknownMembers,
-                    null);
+                    null,
+                    isImported);
             sources.put(value, source);
             if (!unknownMembers.isEmpty()) {
                 partialSources.add(source);

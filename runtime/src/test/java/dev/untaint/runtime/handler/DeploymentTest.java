@@ -15,7 +15,6 @@ import dev.untaint.api.Operation;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.json.EarlierMapping;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
@@ -135,6 +134,8 @@ class DeploymentTest {
 
     record Sellers(List<Seller> values) {}
 
+    record EarlierAccount(@Nullable String iban, long rate) {}
+
     record Account(@JsonAlias("iban") String payoutIban) {}
 
     @Test
@@ -180,12 +181,29 @@ class DeploymentTest {
     }
 
     @Test
-    @ExpectedFailure(message = "OLD")
     void readsWhatARollbackHasWrittenUnderAnAlias() {
-        Value value = createJson("{'iban':'NEW','payoutIban':'OLD'} ");
+        Field<EarlierAccount> field = Field.json("account", EarlierAccount.class);
+        fields.put("account", createJson("{'payoutIban':'OLD'} "));
+
+        for (EarlierAccount account :
+                List.of(new EarlierAccount(null, 1), new EarlierAccount("NEW", 1), new EarlierAccount("NEW", 2))) {
+            runStep(createExecution(false, (context, _) -> {
+                var _ = context.get(field);
+                context.set(field, account);
+                return null;
+            }));
+
+            assertThat(ValueCodec.decode(ValueType.json(Account.class), fields.get("account"), "account"))
+                    .isEqualTo(new Account(account.iban == null ? "OLD" : "NEW"));
+        }
+    }
+
+    @Test
+    void upgradeThatMergesTwoMembersReadsTheOneThatSortsLast() {
+        Value value = createJson("{'iban':'OBSOLETE','payoutIban':'CURRENT'} ");
 
         assertThat(ValueCodec.decode(ValueType.json(Account.class), value, "account"))
-                .isEqualTo(new Account("NEW"));
+                .isEqualTo(new Account("CURRENT"));
     }
 
     @Test
