@@ -89,7 +89,7 @@ The leader was killed while all three replicas had the delay, once for each. Bef
 | 600 ms | 3.3 s | 10.6 s |
 | 1 s | 5.4 s | 18.4 s |
 
-The limit of 2 s stays. A shard's lease is at most 3 s, so a group with slower fsyncs would serve little even with a leader.
+The limit of 2 s was [removed later](bugs/slow-votes-elect-nobody.md). A shard's lease is at most 3 s, so a group with slower fsyncs serves little even with a leader.
 
 ## A witness of a graceful stop
 

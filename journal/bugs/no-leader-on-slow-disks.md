@@ -10,7 +10,7 @@
 - **Failed attempts.** With only one cause fixed, 0 of 4 groups elected a leader at 220 ms. When voters only withheld their own pre-votes, two replicas deposed each other in turn in 2 of 28 groups.
 - **Cost.** A group's first election starts 160 ms later on average. A leader's failure before its first heartbeat can cost up to 2 s more on slow disks. Each connection of a leader starts one more short-lived thread.
 - **Later fix.** A vote had to arrive within the election timeout of 420-520 ms. `ElectionTimeout` now [extends that](../health.md#elections-on-slow-disks) by the measured duration of a vote. The table below predates it.
-- **Left open.** A vote must arrive within 2 s. `ElectionTimeoutTest.timeoutCoversAVoteOfThreeSeconds` is expected to fail. It covers only the timeout, since Ratis has no injectable clock.
+- **Left open.** A vote had to arrive within 2 s, until [a third fix](slow-votes-elect-nobody.md).
 - **Tests.** `ElectionTimeoutTest`, `SlowLineageUpdateTest`, `PreVoteDelayTest`. The first timeout has none.
 
 New groups in one JVM that had a leader within 30 s, with a delay in every `fsync` and `fdatasync`:
