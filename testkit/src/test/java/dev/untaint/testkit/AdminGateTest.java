@@ -51,6 +51,33 @@ class AdminGateTest {
     }
 
     @Test
+    void endsAListWhoseTokenIsRevokedWhileItStreams() throws Exception {
+        int keyCount = 48;
+        String value = "x".repeat(500_000);
+        for (int index = 0; index < keyCount; index++) {
+            String line = "{\"key\": \"large-%d\", \"fields\": {\"a\": \"%s\"}}".formatted(index, value);
+            admin.importState("s0", line.getBytes(StandardCharsets.UTF_8), 1);
+        }
+        URI url = file.getAdminUrls().getFirst();
+        String request = "GET /v1/services/s0/state?prefix=large- HTTP/1.1";
+        String lastChunk = "\r\n0\r\n\r\n";
+        try (var revoked = new RawAdminCall(url, request, createToken("reader", "operator"), 0);
+                var valid = new RawAdminCall(url, request, createToken("other-reader", "operator"), 0)) {
+            assertThat(List.of(revoked.readPrefix(12), valid.readPrefix(12))).containsOnly("HTTP/1.1 200");
+
+            admin.delete("/v1/tokens/reader");
+            Thread.sleep(1_100);
+
+            assertThat(valid.readResponse().endsWith(lastChunk))
+                    .as("the valid token's list is complete")
+                    .isTrue();
+            assertThat(revoked.readResponse().endsWith(lastChunk))
+                    .as("the revoked token's list is complete")
+                    .isFalse();
+        }
+    }
+
+    @Test
     void refusesEachChangeWhoseRootTokenIsRemovedBeforeItsBody() throws Exception {
         String token = file.readAdminToken();
         Files.write(file.adminTokenFile(), List.of(token, "leaked-root-token"));

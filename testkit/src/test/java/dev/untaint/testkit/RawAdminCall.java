@@ -40,6 +40,11 @@ final class RawAdminCall implements AutoCloseable {
         }
     }
 
+    /** Waits until the response has begun. */
+    String readPrefix(int byteCount) throws IOException {
+        return new String(socket.getInputStream().readNBytes(byteCount), StandardCharsets.ISO_8859_1);
+    }
+
     /** To the server, this is the same as a closed connection. */
     void closeOutput() throws IOException {
         socket.shutdownOutput();

@@ -39,7 +39,7 @@ public final class ResponseFraming implements Filter {
     @Override
     public void doFilter(ServletRequest request, ServletResponse servletResponse, FilterChain chain)
             throws IOException, ServletException {
-        HttpServletResponse response = (HttpServletResponse) servletResponse;
+        HttpServletResponse response = new GuardedResponse(request, (HttpServletResponse) servletResponse);
         if (!request.getProtocol().equals("HTTP/1.0")) {
             if (((HttpServletRequest) request).getHeader(Header.CONNECTION) != null) {
                 response.setHeader(Header.TRANSFER_ENCODING, "chunked");

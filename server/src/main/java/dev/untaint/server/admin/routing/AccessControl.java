@@ -3,6 +3,7 @@ package dev.untaint.server.admin.routing;
 import dev.untaint.control.coordinator.AdminToken;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.http.GuardedResponse;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Authenticates every call under {@code /v1/}, and lets only operators change anything. Every node knows the root
  * token. The coordinator checks a named token at each call, after it has confirmed that it still leads, so a
- * revocation holds on every node once it is acknowledged.
+ * revocation holds on every node once it is acknowledged. A response that only reads has its token checked again each
+ * second.
  */
 public final class AccessControl {
     static final String SCHEME = "Bearer ";
@@ -49,6 +51,9 @@ public final class AccessControl {
 
     /** Covers two commits of the metadata group on slow disks. */
     private static final Duration IDENTITY_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RECHECK_RETRY_INTERVAL = Duration.ofMillis(100);
 
     /** The owner of a call's token. */
     public record Identity(String name, String role) {}
@@ -100,8 +105,12 @@ public final class AccessControl {
 
     static void requireUnrevoked(String tokenHash, List<AdminToken> tokens) {
         if (findOwner(tokens, tokenHash) == null) {
-            throw new ApiException(HttpStatus.UNAUTHORIZED, "unauthorized", "the bearer token has been revoked");
+            throw createRevoked();
         }
+    }
+
+    private static ApiException createRevoked() {
+        return new ApiException(HttpStatus.UNAUTHORIZED, "unauthorized", "the bearer token has been revoked");
     }
 
     private static ApiException createUnauthorized(Context context) {
@@ -123,7 +132,7 @@ public final class AccessControl {
     }
 
     private void checkCall(Context context) throws IOException {
-        Identity identity = findIdentity(context, Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), ""));
+        Identity identity = findIdentity(context);
         context.attribute(IDENTITY_ATTRIBUTE, identity);
         if (identity == null) {
             throw createUnauthorized(context);
@@ -135,7 +144,46 @@ public final class AccessControl {
         }
         if (!isReadOnly(context)) {
             requireOperator(context);
+        } else {
+            String authorization = getAuthorization(context);
+            GuardedResponse.setGuard(context, () -> requireValidToken(authorization, identity));
         }
+    }
+
+    private void requireValidToken(String authorization, Identity identity) throws IOException, InterruptedException {
+        boolean isValid =
+                identity.name.equals(ROOT_NAME) ? isRootToken(authorization) : awaitIdentity(authorization) != null;
+        if (!isValid) {
+            throw createRevoked();
+        }
+    }
+
+    /** Waits out an election, since the client cannot repeat a response from where it is. */
+    private @Nullable Identity awaitIdentity(String authorization) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + RECHECK_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return queryCoordinator(authorization);
+            } catch (ApiException error) {
+                if (!error.isUnavailable() || System.nanoTime() - deadlineNanos > 0) {
+                    throw error;
+                }
+                Thread.sleep(RECHECK_RETRY_INTERVAL);
+            }
+        }
+    }
+
+    private static String getAuthorization(Context context) {
+        return SCHEME_FORMAT
+                .matcher(Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), ""))
+                .replaceFirst(SCHEME);
+    }
+
+    private boolean isRootToken(String authorization) {
+        return leaders.readRootTokens().stream()
+                .anyMatch(token -> MessageDigest.isEqual(
+                        authorization.getBytes(StandardCharsets.UTF_8),
+                        (SCHEME + token).getBytes(StandardCharsets.UTF_8)));
     }
 
     public static boolean isReadOnly(Context context) {
@@ -147,12 +195,9 @@ public final class AccessControl {
         return PUBLIC_GROUP_PATH.matcher(context.path()).matches();
     }
 
-    private @Nullable Identity findIdentity(Context context, String header) throws IOException {
-        String authorization = SCHEME_FORMAT.matcher(header).replaceFirst(SCHEME);
-        if (leaders.readRootTokens().stream()
-                .anyMatch(token -> MessageDigest.isEqual(
-                        authorization.getBytes(StandardCharsets.UTF_8),
-                        (SCHEME + token).getBytes(StandardCharsets.UTF_8)))) {
+    private @Nullable Identity findIdentity(Context context) throws IOException {
+        String authorization = getAuthorization(context);
+        if (isRootToken(authorization)) {
             return new Identity(ROOT_NAME, OPERATOR);
         }
         if (!authorization.startsWith(SCHEME) || !TokenSecrets.isWellFormed(authorization.substring(SCHEME.length()))) {
