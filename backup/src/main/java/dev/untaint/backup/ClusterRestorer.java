@@ -53,7 +53,7 @@ public final class ClusterRestorer {
         Backup backup = new Backup(repository, plan.manifest);
         ClusterFile original = backup.readClusterFile();
         if (cluster.clusterId().equals(original.clusterId())
-                || !cluster.describeFixedProperties().equals(original.describeFixedProperties())) {
+                || !cluster.describeDataProperties().equals(original.describeDataProperties())) {
             throw new InvalidConfigException(directory.resolve(ClusterFile.FILE_NAME)
                     + " must keep the cluster_id, the shards and the log groups that the restore has written");
         }

@@ -32,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  *     and how they are used.
  * @param hostZones the zone of each host; empty in a cluster without zones
  * @param restoredFrom the backups that have led to this cluster, the oldest first
+ * @param copyId distinguishes the peers of a copy from those of its original, whose data it has; or empty
  */
 public record ClusterFile(
         String clusterId,
@@ -42,17 +43,20 @@ public record ClusterFile(
         List<NodeConfig> nodes,
         List<String> addedNodes,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> hostZones,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RestoreSource> restoredFrom) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RestoreSource> restoredFrom,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) String copyId) {
     public static final String FILE_NAME = "cluster.json";
     public static final int FORMAT_VERSION = 1;
 
     private static final String HOST_ZONES = "host_zones";
     private static final String RESTORED_FROM = "restored_from";
+    private static final String COPY_ID = "copy_id";
 
     public ClusterFile {
         applicationSettings = Collections.unmodifiableMap(new TreeMap<>(applicationSettings));
         nodes = List.copyOf(nodes);
         require(!clusterId.isBlank(), "cluster_id must not be blank");
+        require(copyId.matches("[A-Za-z0-9_-]{0,64}"), "copy_id must have up to 64 letters, digits, - and _");
         addedNodes = List.copyOf(addedNodes);
         restoredFrom = List.copyOf(restoredFrom);
         hostZones = Collections.unmodifiableMap(new TreeMap<>(hostZones));
@@ -81,7 +85,8 @@ public record ClusterFile(
                 nodes,
                 addedNodes,
                 Map.of(),
-                List.of());
+                List.of(),
+                "");
     }
 
     /** Returns this file with {@code zones} for the hosts that have none. */
@@ -97,7 +102,8 @@ public record ClusterFile(
                 nodes,
                 addedNodes,
                 merged,
-                restoredFrom);
+                restoredFrom,
+                copyId);
     }
 
     /** Returns this file with further nodes, which are listed as added. */
@@ -113,7 +119,16 @@ public record ClusterFile(
         Map<String, String> merged = new TreeMap<>(applicationSettings);
         merged.putAll(overrides);
         return new ClusterFile(
-                clusterId, application, merged, settings, adminTokenFile, nodes, addedNodes, hostZones, restoredFrom);
+                clusterId,
+                application,
+                merged,
+                settings,
+                adminTokenFile,
+                nodes,
+                addedNodes,
+                hostZones,
+                restoredFrom,
+                copyId);
     }
 
     ClusterFile withNodes(List<NodeConfig> newNodes, List<String> newAddedNodes) {
@@ -126,7 +141,8 @@ public record ClusterFile(
                 newNodes,
                 newAddedNodes,
                 hostZones,
-                restoredFrom);
+                restoredFrom,
+                copyId);
     }
 
     /** Reads and validates {@code file}, or throws {@link InvalidConfigException}. */
@@ -175,6 +191,7 @@ public record ClusterFile(
     private static void addEmptyMembers(ObjectNode root) {
         root.putIfAbsent(HOST_ZONES, root.objectNode());
         root.putIfAbsent(RESTORED_FROM, root.arrayNode());
+        root.putIfAbsent(COPY_ID, root.stringNode(""));
     }
 
     /**
@@ -212,8 +229,13 @@ public record ClusterFile(
         return clusterId + describeFixedProperties();
     }
 
-    /** Returns a suffix for handshakes, with what never changes. Each initial layout maps keys to other shards. */
+    /** Returns a suffix for handshakes, with what never changes. */
     public String describeFixedProperties() {
+        return describeDataProperties() + (copyId.isEmpty() ? "" : ", copy_id " + copyId);
+    }
+
+    /** Returns what the stored data depends on. Each initial layout maps keys to other shards. */
+    public String describeDataProperties() {
         return settings.describeFixedSettings() + ", initial layout "
                 + Long.toHexString(toTopology().getInitialDigest());
     }

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -38,7 +39,7 @@ record Relocation(Path origin, Path directory) {
         return ClusterDirectory.exists(origin);
     }
 
-    /** Returns {@code file} with the new paths, or throws if a copy would share data with its original. */
+    /** Returns {@code file} with the new paths, and a copy with a new id. Throws if a copy would share its data. */
     ClusterFile relocatePaths(ClusterFile file) {
         List<NodeConfig> nodes = new ArrayList<>();
         for (NodeConfig node : file.nodes()) {
@@ -65,7 +66,8 @@ record Relocation(Path origin, Path directory) {
                 nodes,
                 file.addedNodes(),
                 file.hostZones(),
-                file.restoredFrom());
+                file.restoredFrom(),
+                isCopy() ? UUID.randomUUID().toString() : file.copyId());
     }
 
     private Path relocatePath(Path path) {

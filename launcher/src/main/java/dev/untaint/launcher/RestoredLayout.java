@@ -81,7 +81,8 @@ public record RestoredLayout(ClusterDirectory directory, ClusterSpec spec, Clust
                 nodes,
                 addedNames,
                 Map.of(),
-                sources);
+                sources,
+                "");
         return new RestoredLayout(new ClusterDirectory(directory), createSpec(file, basePort), file);
     }
 

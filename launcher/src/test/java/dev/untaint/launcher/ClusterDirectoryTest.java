@@ -9,6 +9,7 @@ import dev.untaint.server.LogNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,17 @@ class ClusterDirectoryTest {
     }
 
     @Test
+    void copyFailsTheHandshakesOfItsOriginalAtAnyAddress() {
+        ClusterFile originalFile = readFile(original);
+
+        ClusterFile file = ClusterDirectory.create(copy, SPEC).readClusterFile();
+
+        assertThat(file.describeIdentity()).isNotEqualTo(originalFile.describeIdentity());
+        assertThat(file.describeFixedProperties()).isNotEqualTo(originalFile.describeFixedProperties());
+        assertThat(ClusterFile.fromJson(file.toJson(), Map.of())).isEqualTo(file);
+    }
+
+    @Test
     void movedDirectoryKeepsItsDataAndToken() throws IOException {
         String token = readFile(original).readAdminToken();
         Path moved = Files.move(original, original.resolveSibling("moved"));
@@ -62,6 +74,7 @@ class ClusterDirectoryTest {
 
         assertThat(file.nodes()).allMatch(node -> node.dataDirectory().startsWith(moved));
         assertThat(file.readAdminToken()).isEqualTo(token);
+        assertThat(file.copyId()).isEmpty();
     }
 
     @Test

@@ -43,6 +43,11 @@ record Handshake(String identity, int senderNodeId, int receiverNodeId, long inc
         return host + ":" + port;
     }
 
+    boolean hasClusterIdentity(String clusterIdentity) {
+        String own = getIdentityWithoutAddress();
+        return own.equals(clusterIdentity) || own.startsWith(createIdentity(clusterIdentity, ""));
+    }
+
     String getIdentityWithoutAddress() {
         int index = identity.lastIndexOf('\n');
         return index < 0 ? identity : identity.substring(0, index);

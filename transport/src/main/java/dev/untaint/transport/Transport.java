@@ -265,9 +265,9 @@ public final class Transport implements Network, AutoCloseable {
 
     /** Returns the sender of {@code handshake}, or throws if it is not a member of this cluster calling this node. */
     Peer authenticate(Handshake handshake, Channel channel) {
-        if (!handshake.identity().startsWith(clusterIdentity)) {
+        if (!handshake.hasClusterIdentity(clusterIdentity)) {
             throw new ProtocolViolationException(
-                    "the peer has another cluster_id or tracking_enabled, or another initial"
+                    "the peer has another cluster_id, copy_id or tracking_enabled, or another initial"
                             + " layout, as when added_nodes lacks a node; this node has " + clusterIdentity);
         }
         if (handshake.receiverNodeId() != nodeId || handshake.senderNodeId() == nodeId) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.config.ClusterFile;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Connects a node at another address, with the cluster's ids and metadata, to a process of the cluster. */
@@ -26,6 +27,19 @@ class CopiedClusterTest extends TransportTestBase {
         sendFromCopy();
 
         await().until(() -> receiver.receivedIds.contains(7L));
+    }
+
+    @Test
+    void refusesACopyAtTheOriginalsAddresses() {
+        ClusterFile file =
+                ClusterFile.fromJson(cluster.toJson().replaceFirst("\\{", "{\"copy_id\":\"copy\","), Map.of());
+        TestNode sender = new TestNode(() -> file, 0, TransportOptions.DEFAULT);
+        startedNodes.add(sender);
+
+        sender.send(1, 7, 0);
+
+        await().until(() -> sender.lostPeers.contains(1) || !receiver.receivedIds.isEmpty());
+        assertThat(receiver.receivedIds).isEmpty();
     }
 
     private TestNode sendFromCopy() {

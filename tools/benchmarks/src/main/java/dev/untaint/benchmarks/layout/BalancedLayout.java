@@ -113,7 +113,8 @@ public final class BalancedLayout {
                 nodes,
                 List.of(),
                 hostZones,
-                List.of());
+                List.of(),
+                file.copyId());
         balanced.validateZones();
         return balanced;
     }
