@@ -16,7 +16,7 @@ All ids and certificates of a copy match, so only its addresses distinguish it. 
 | **The handshake has the sender's own address, and a service's process refuses an unknown one** | Chosen. It needs no stored state. |
 
 A log node accepts any address: only a cluster file leads to it, and a moved process must be able to report there. So a copy whose file still names a
-log node of the original is not detected. The names of Unix sockets now derive from the address instead of the node's name, since a copy had the same ones.
+log node of the original was not detected, until it got [an id of its own](bugs/copy-joins-original-log-node.md). The names of Unix sockets now derive from the address instead of the node's name, since a copy had the same ones.
 The cost: a node's `host` must have the same spelling in every host's file. Test: `CopiedClusterTest`.
 
 ## A foreign entry in `checkpoints/`
