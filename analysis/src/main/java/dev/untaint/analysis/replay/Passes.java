@@ -173,6 +173,16 @@ final class Passes {
         }
     }
 
+    /**
+     * Notes that a release has just replaced an effect of {@code emitId}. The passes so far may have kept its
+     * consequences, whose writes may have caused their stops. They can only if they have announced the emit.
+     */
+    void checkReplacedEmit(long emitId) {
+        if (runningPass > PassDecision.NONE.getNextPass() && requests.emits.isAnnounced(emitId)) {
+            invalidPass = PassDecision.NONE.getNextPass();
+        }
+    }
+
     private boolean endsProvisionalStop(LoadedRecord record, Removal join) {
         StreamRecord.Step step = record.getStep();
         return Objects.requireNonNull(join.stopReason()).isProvisional()

@@ -203,7 +203,10 @@ final class RequestLoader {
             addRelease(shard.service(), added, broadcast);
             return;
         } else if (view != null && shard != null && view.isRepairRecord() && !view.isCompensated()) {
-            ReplacedEmits.announceRecord(shard.service(), view, broadcast::accept);
+            ReplacedEmits.announceRecord(shard.service(), view, replaced -> {
+                passes.checkReplacedEmit(replaced.emitId());
+                broadcast.accept(replaced);
+            });
             return;
         } else if (view == null || shard == null || !(view.isStep() || view.isCompensated())) {
             return;

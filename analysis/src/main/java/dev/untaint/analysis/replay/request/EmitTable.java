@@ -152,6 +152,11 @@ public final class EmitTable {
         };
     }
 
+    /** Returns whether any pass of this run has had a message about {@code emitId}. */
+    public boolean isAnnounced(long emitId) {
+        return addresses.containsKey(emitId);
+    }
+
     private EmitChange getChange(long emitId) {
         long address = addresses.get(emitId);
         return address == ByteArena.NONE ? EmitChange.NONE : CHANGES[arena.getBytes(address)[0]];
