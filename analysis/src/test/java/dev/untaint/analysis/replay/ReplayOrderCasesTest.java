@@ -207,6 +207,46 @@ class ReplayOrderCasesTest extends ReplayCaseTestBase {
     @Test
     @ExpectedFailure(message = "the status before the end of the sleep")
     void replacementOfAnAbortedChildSleepsToItsEnd() {
+        startSleepingChild();
+
+        replay();
+
+        assertThat(findValue("k", "status"))
+                .as("the status before the end of the sleep")
+                .isNotEqualTo(EXPIRED);
+    }
+
+    @Test
+    void replacementOfAnAbortedChildWakesAfterAllWritesBeforeTheCutover() {
+        startSleepingChild();
+        TestRepair repair = createReplay();
+        repair.runRound(cluster.getKnownOrder());
+        pay();
+
+        repairs.commit(repair);
+        assertThat(findValue("k", "status")).isEqualTo(CONFIRMED);
+
+        // The sleep does not move past a write that follows that cutover.
+        run("k", "set", "status=" + WAITING);
+        advanceClock(5);
+        revert(1);
+        assertThat(findValue("k", "status")).isEqualTo(WAITING);
+    }
+
+    @Test
+    void replacementThatALaterRepairRunsSleepsToItsEnd() {
+        startSleepingChild();
+        repairs.commit(createRepair(RepairKind.REMOVE, 0, new Selector("mallory", 0, cluster.nowMillis, null, null)));
+        advanceClock(1);
+        run("k", "set", "status=" + PAID);
+        advanceClock(5);
+
+        repairs.commit(createRepair(RepairKind.RESUBMIT, 1, Selector.NONE));
+
+        assertThat(findValue("k", "status")).isEqualTo(CONFIRMED);
+    }
+
+    private void startSleepingChild() {
         define(
                 "await",
                 (step, locals) -> {
@@ -219,12 +259,6 @@ class ReplayOrderCasesTest extends ReplayCaseTestBase {
         run("k", "start", "");
         cluster.runRequestStep(getPendingChild());
         advanceClock(1);
-
-        replay();
-
-        assertThat(findValue("k", "status"))
-                .as("the status before the end of the sleep")
-                .isNotEqualTo(EXPIRED);
     }
 
     private void sendNewChild() {

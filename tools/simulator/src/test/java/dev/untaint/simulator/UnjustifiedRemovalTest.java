@@ -48,7 +48,8 @@ class UnjustifiedRemovalTest {
 
         administrator.submitAfter(0, administrator.createApply(revertId, Long.MAX_VALUE));
         scenario.waitUntil(
-                "the revert is done", () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
+                "the revert is done",
+                () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
 
         assertThat(scenario.readField(B)).as("the reader's write").isEqualTo(new Value.Int(1));
         scenario.assertPromisesHold();

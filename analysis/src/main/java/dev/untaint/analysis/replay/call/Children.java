@@ -176,7 +176,7 @@ final class Children {
             CallData data, CallLinks.Child link, byte @Nullable [] baseInput, ChildBinding binding) {
         long requestId = data.call.key.resolveChildId(link.childId());
         long lastTimestamp = isReplacement(data, link)
-                ? StepSchedule.getLastRecordedTimestamp(data, binding.start().timestamp())
+                ? StepSchedule.getLastReplacementTimestamp(scope.context, link.childId())
                 : StepSchedule.NO_LAST_TIMESTAMP;
         long hash = CallScope.hashMessage(
                 requestId + HashCommon.murmurHash3(lastTimestamp), binding.getDueOrder(), binding.input());
