@@ -16,11 +16,12 @@ A request that a selector matches, that is no longer sent, or whose sender is re
 
 **One amount twice.** A model-run tester checked that the booked amount and the open rows add up to the reconciler's amount. After random repairs, about a tenth of 150 keys had too much, in two ways.
 First, a child failed when it first ran, and a removal then undid its sender: both had an open row, since `ReconcilerChildFailed` was outside the derived states. It is now its request's first row, and the same events close it.
-Second, a removal undid a child, and a later replay reran its sender, which booked the amount itself. This is not fixed. The child was undone already, so no closure has it as unsent, and only the sender's group has the rerun.
-A fix needs a join of senders' revisions with the rows across groups, also before they expire. So from the second repair on, each row's `error` says that the amount may already be booked, and `repair worklist` prints that member.
-`MissedBookingTest` has `rowOfAFailedChildIsClosedWhileItsSenderIsUndone` and `rowWarnsThatARerunSenderMayHaveBookedItsAmount`. Its `rowOfAnUndoneChildIsClosedOnceItsSenderBooksDirectly` is expected to fail.
+Second, a removal undid a child, and a later replay reran its sender, which booked the amount itself. The child was undone already, so no closure has it as unsent. At first the rows only got a warning, since a fix seemed to need a join across groups.
+It does not: the rerun sender binds its removed child too, so the child's own group has a revision with that binding. `MissingBookings` now reads it, also in the data of earlier builds.
+A row also asked for the old amount if the sender now sends another. It is now listed again, with the new input.
+`MissedBookingTest` has `rowOfAFailedChildIsClosedWhileItsSenderIsUndone`, `rowOfAnUndoneChildIsClosedOnceItsSenderBooksDirectly` and `rowOfAnUndoneChildFollowsTheAmountThatItsSenderSends`.
 
-**What remains.** A closed row of a first failure opens again, with that warning, if an expiry separates its record from the request's first step. The row of a restored request ends with that request's records, also if it had reopened.
+**What remains.** A closed row of a first failure opens again if an expiry separates its record from the request's first step. The row of a restored request ends with that request's records, also if it had reopened.
 
 **Cost.** A new record. The tracer reads one more record for each step that updates a field with a lost operation. From a cluster's second repair on, a worklist and the expiry read all reconcilers' steps.
 

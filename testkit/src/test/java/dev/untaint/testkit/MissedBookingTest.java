@@ -17,7 +17,6 @@ import dev.untaint.api.ValueType;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -133,25 +132,34 @@ class MissedBookingTest {
     }
 
     @Test
-    void rowWarnsThatARerunSenderMayHaveBookedItsAmount() throws InterruptedException {
+    void rowOfAnUndoneChildIsClosedOnceItsSenderBooksDirectly() throws InterruptedException {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
-            String id = undoChildAndRerunSender(cluster);
+            String id = undoChild(cluster, 1);
+            String replayId = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("accomplice")));
 
-            assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(id) + "/worklist"))
-                    .singleElement()
-                    .satisfies(row -> assertThat(row.path("error").asString()).contains("may already be booked"));
+            assertThat(cluster.call("ada", GET_BALANCE, "forwarding", null)).isEqualTo(-19);
+            assertThat(listOpenRows(cluster, id))
+                    .as("the rows of the booked amount")
+                    .isEmpty();
+            assertThat(listOpenRows(cluster, replayId)).isEmpty();
+
+            String revertId = runRepair(cluster, RepairRequest.revert(replayId));
+
+            assertThat(cluster.call("ada", GET_BALANCE, "forwarding", null)).isZero();
+            assertThat(listOpenRows(cluster, id)).isEmpty();
+            assertThat(listOpenRows(cluster, revertId)).containsExactly("reconciliation_failed book -19");
         }
     }
 
     @Test
-    @ExpectedFailure(message = "the rows of the booked amount")
-    void rowOfAnUndoneChildIsClosedOnceItsSenderBooksDirectly() throws InterruptedException {
+    void rowOfAnUndoneChildFollowsTheAmountThatItsSenderSends() throws InterruptedException {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
-            String id = undoChildAndRerunSender(cluster);
+            String id = undoChild(cluster, -9);
+            String replayId = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("accomplice")));
 
-            assertThat(listOpenRows(cluster, id))
-                    .as("the rows of the booked amount")
-                    .isEmpty();
+            assertThat(cluster.call("ada", GET_BALANCE, "forwarding", null)).isEqualTo(-9);
+            assertThat(listOpenRows(cluster, id)).isEmpty();
+            assertThat(listOpenRows(cluster, replayId)).containsExactly("reconciliation_failed book -10");
         }
     }
 
@@ -216,17 +224,14 @@ class MissedBookingTest {
         }
     }
 
-    /** Returns the id of the removal that has undone the child. The rerun sender books the amount and sends nothing. */
-    private static String undoChildAndRerunSender(TestCluster cluster) throws InterruptedException {
-        cluster.call("admin", SET_MODE, "forwarding", 1L);
+    /** Returns the id of the removal that has undone the child. Its sender has seen a forged mode. */
+    private static String undoChild(TestCluster cluster, long honestMode) throws InterruptedException {
+        cluster.call("admin", SET_MODE, "forwarding", honestMode);
         cluster.call("accomplice", SET_MODE, "forwarding", 0L);
         cluster.call("depositor", BOOK, "forwarding", 100L);
         forgeRate(cluster, "forwarding", PAY);
         runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
-        String id = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("depositor")));
-        runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("accomplice")));
-        assertThat(cluster.call("ada", GET_BALANCE, "forwarding", null)).isEqualTo(-19);
-        return id;
+        return runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("depositor")));
     }
 
     private static void forgeRate(TestCluster cluster, String key, CommandRef<Void, Void> command)
@@ -297,8 +302,12 @@ class MissedBookingTest {
                 .voidCommand(
                         FORWARD,
                         (context, cents) -> {
-                            if (context.getOrDefault(BOOKS_DIRECTLY, 0L) == 1) {
+                            long mode = context.getOrDefault(BOOKS_DIRECTLY, 0L);
+                            if (mode == 1) {
                                 context.add(BALANCE, cents);
+                            } else if (mode < 0) {
+                                context.add(BALANCE, mode);
+                                context.send(BOOK, context.key(), cents - mode);
                             } else {
                                 context.send(BOOK, context.key(), cents);
                             }

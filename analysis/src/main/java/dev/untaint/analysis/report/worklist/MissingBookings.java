@@ -23,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +75,9 @@ public final class MissingBookings {
         /** A failed request keeps the steps before its last. */
         boolean hasSeveralSteps;
 
+        /** A sender that runs again binds its child also if that is removed already, which no closure shows. */
+        boolean isUnsent;
+
         Booking(RequestInfo request, String key, String handler, byte[] input) {
             this.request = request;
             this.key = key;
@@ -82,6 +86,8 @@ public final class MissingBookings {
         }
 
         void applyRevision(CallRevision root) {
+            ChildBinding binding = root.binding();
+            isUnsent = binding == null ? isUnsent : binding.input() == null;
             ChildBinding send = root.findSend();
             input = send == null ? input : Objects.requireNonNullElse(send.input(), input);
             RecordedOutput output = root.changes().outputAfter();
@@ -224,15 +230,18 @@ public final class MissingBookings {
         for (int index = 0; index < closures.size(); index++) {
             int epoch = closures.get(index).epoch();
             boolean hadSteps = booking.hasSeveralSteps;
+            byte[] earlierInput = booking.input;
             CallRevision revision = revisions.get(epoch);
             if (revision != null && revision.kind() != CallRevision.Kind.UNCHANGED) {
                 booking.applyRevision(revision);
             }
             State after = getState(booking, closures.subList(0, index + 1));
+            // An earlier row asks for an amount that the sender no longer sends.
+            boolean hasNewInput = !Arrays.equals(earlierInput, booking.input);
             boolean isListed = switch (after) {
                 case BOOKED, WAIVED -> false;
-                case FAILED -> before == State.BOOKED || before == State.WAIVED;
-                case REMOVED -> before == State.FAILED ? hadSteps : before != State.REMOVED;
+                case FAILED -> hasNewInput || before == State.BOOKED || before == State.WAIVED;
+                case REMOVED -> hasNewInput || (before == State.FAILED ? hadSteps : before != State.REMOVED);
             };
             if (isListed) {
                 addEvent(rows, epoch, RowEvent.Kind.LISTED, ReportRow.Pairing.RECONCILIATION_FAILED);
@@ -257,6 +266,7 @@ public final class MissingBookings {
         long cause = removal.findCause(booking.request.id());
         return MemberBatch.isSelected(cause)
                         || cause == MemberBatch.UNSENT
+                        || booking.isUnsent
                         || (cause == MemberBatch.ABORTED && removal.isReplay())
                         || Closure.findRemoval(earlierClosures, booking.request.parentId()) != null
                 ? State.WAIVED

@@ -34,26 +34,23 @@ record MissedCommandRows(AdminServices services, RecordSource records) {
         Topology topology = services.local().readGroup(LogGroup::getTopology);
         new MissingBookings(history, topology, listClosures(lastEpoch)).visitRows(0, history.getEndOffset(), row -> {
             if (row.failure().epoch() == epoch) {
-                sink.accept(convertFailure(topology.getShard(row.shardId()), row.failure(), lastEpoch)
+                sink.accept(convertFailure(topology.getShard(row.shardId()), row.failure())
                         .set(WorklistBuilder.EVENTS_MEMBER, Json.MAPPER.valueToTree(row.events())));
             }
         });
         records.forEachRecord(epoch, epoch, (shard, record) -> {
             if (record instanceof StreamRecord.ReconcilerChildFailed failed) {
-                sink.accept(convertFailure(shard, failed, lastEpoch));
+                sink.accept(convertFailure(shard, failed));
             }
         });
     }
 
-    /** From the second repair on, a sender may have been rerun, which the group of an undone child cannot see. */
-    private static ObjectNode convertFailure(
-            ShardInfo shard, StreamRecord.ReconcilerChildFailed failed, int lastEpoch) {
-        String warning = lastEpoch < 2 ? "" : "; the amount may already be booked by a rerun sender: check the books";
+    private static ObjectNode convertFailure(ShardInfo shard, StreamRecord.ReconcilerChildFailed failed) {
         String id = Ids.formatRequestId(failed.requestId());
         return createRow(id, shard.service(), failed.key(), failed.handler(), failed.input())
                 .put("request_id", id)
                 .put("status", ReportRow.Pairing.RECONCILIATION_FAILED)
-                .put("error", failed.error() + warning);
+                .put("error", failed.error());
     }
 
     private List<Closure> listClosures(int lastEpoch) {
