@@ -1,11 +1,14 @@
-# A replay keeps a handler that saw an external outage and repeated the call
+# A replay kept a handler that saw an external outage and repeated the call
 
-**Open. Found by** a model-written test of the fix that keeps requests whose HTTP call was only repeated.
+**Found by** a model-run tester of the fix that keeps requests whose HTTP call was only repeated.
 
-**Symptom.** A handler catches the failure of `callExternal`, and sends the same request again. A replay reruns it with the recorded failure and response, instead of stopping it with `call_interrupted`. The values were right in the test.
+**Symptom.** A handler catches the failure of `callExternal`, and sends the same request again. A replay reran it with the recorded failure and response, instead of stopping it with `call_interrupted`.
 
-**Cause.** `Original.isRepeated` takes any next request with an equal digest for the SDK's repetition. The rule is right, and the product is wrong: a request that saw a call fail must stop.
+**Cause.** `Original.isRepeated` took any next request with an equal digest for the SDK's repetition. All waits of a `callOverHttp` have one digest, so any second exchange counted too.
 
-**Fix.** None was tried, for lack of time. The record must say whether the handler got the failure. Testing for operations between the two calls is not enough, since a handler can note the failure in a local variable.
+**Fix.** We had expected that the record must say whether the handler got the failure. But that follows from the outcome and from whether the request is a child, so existing records suffice.
+The SDK and the engine now share that rule (`Await.isRepeatedAfter`). An exchange is repeated only after a handover has deferred it.
 
-**Test.** `ExternalCallTest.replayStopsAHandlerThatRepeatedAFailedCall` is expected to fail.
+**Cost.** None.
+
+**Test.** `ExternalCallTest.replayStopsAHandlerThatRepeatedAFailedCall`.

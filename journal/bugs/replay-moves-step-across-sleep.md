@@ -23,8 +23,24 @@ Revisions of earlier replays keep their orders until their call runs again.
 
 **Tests.** `ReplayOrderCasesTest`. The programs of `ReplayPropertyTest` and of the simulator now add and drop sleeps of several durations, around slow callees and callees without ops.
 
+## The replacement of an aborted child
+
+It is not held for a sleep. We tried that: the aborted child's executed effects then lose their emits, and the release repeats them, which 17 tests of `AbortedEffectsTest` showed.
+At first the aborted child's last record bounded its sleeps. So an order expired before the payment that had been acknowledged during the sleep, also in a resubmit long after the sleep's end. The oracle had the same bound.
+
+The bound is now the millisecond before the cutover of the first repair that runs the replacement. The coordinator keeps that millisecond free, and such a call is evaluated again whenever the cut moves.
+The aborting repair's cutover would be simpler, but is too early for a resubmit. That of each later repair would move the step past live writes.
+
+**Cost.** The steps after such a sleep are validated again in each round, also in the fenced one. A replacement that an earlier release has run moves to the new bound when a replay next evaluates it.
+
+**Tests.** `ReplayOrderCasesTest.replacementOfAnAbortedChildWakesAfterAllWritesBeforeTheCutover` and `replacementThatALaterRepairRunsSleepsToItsEnd`.
+
 ## What is left
 
-The replacement of a child that a cutover has aborted in a sleep is not held. We tried that: the aborted child's executed effects then lose their emits, and the release repeats them, which 17 tests of `AbortedEffectsTest` showed.
-So the last record of the aborted child's root bounds the replacement's sleeps. The unfinished one ends early, as before, and so do those of a callee that had not replied. A fix must resume the replacement live after the cutover, or pair a released child's emits as a keyed command's new run does.
-`ReplayOrderCasesTest.replacementOfAnAbortedChildSleepsToItsEnd` is expected to fail.
+A sleep that outlasts that cutover still ends at it, so a deadline comes early. `replacementOfAnAbortedChildSleepsToItsEnd` is expected to fail.
+
+| option | why not |
+|---|---|
+| Hold it, and pair the released child's emits like those of a keyed command's new run | Only keyed runs have their effects in the store, so each child would need such entries. And the release would repeat the first step, which overwrites the payment. |
+| Delay the cutover until the sleep ends | Under steady traffic, some tainted child is always asleep. |
+| Resume the replacement live | That is exact. Its revisions would have to become journal entries on each shard of its calls, at the activation. We did not build that. |

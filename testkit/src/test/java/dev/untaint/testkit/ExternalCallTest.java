@@ -16,7 +16,6 @@ import dev.untaint.client.CallResponse;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
@@ -171,7 +170,6 @@ class ExternalCallTest {
     }
 
     @Test
-    @ExpectedFailure(message = "stop reasons")
     void replayStopsAHandlerThatRepeatedAFailedCall() throws InterruptedException {
         faults.add(() -> {
             throw new ConnectException("refused");

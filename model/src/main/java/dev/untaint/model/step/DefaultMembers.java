@@ -7,9 +7,11 @@ import dev.untaint.model.record.JsonMarker;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -27,6 +29,7 @@ public final class DefaultMembers {
     private static final String MEMBER = NAME + "(?:null|false|0|0\\.0|\"\"|\\[]|\\{})";
 
     private static final Pattern ANY_NAME = Pattern.compile(NAME);
+    private static final Pattern ANY_MEMBER = Pattern.compile("(?<=[,{])" + MEMBER + "(?=[,}])");
     private static final Pattern LATER_MEMBER = Pattern.compile("," + MEMBER + "(?=[,}])");
     private static final Pattern FIRST_MEMBER = Pattern.compile("\\{" + MEMBER + "(?:,|(?=}))");
 
@@ -56,6 +59,46 @@ public final class DefaultMembers {
 
     static String removeMembers(String json) {
         return FIRST_MEMBER.matcher(LATER_MEMBER.matcher(json).replaceAll("")).replaceAll("{");
+    }
+
+    /** Returns the names of the members that have a default value, each with its quotes and its colon. */
+    static List<String> listNames(byte[] json) {
+        return ANY_MEMBER
+                .matcher(new String(json, ISO_8859_1))
+                .results()
+                .map(member -> member.group(1))
+                .distinct()
+                .toList();
+    }
+
+    /** Like {@link #removeFrom}, but only for {@code names}, in the format of {@link #listNames}. */
+    static byte[] removeNamed(byte[] json, Set<String> names) {
+        return mapText(json, text -> removeMatching(text, member -> names.contains(member.group(1))));
+    }
+
+    /** Returns those of the {@link #listNames} of {@code actual} that no member of {@code recorded} has. */
+    public static List<String> listAddedNames(byte[] recorded, byte[] actual) {
+        String recordedText = new String(recorded, ISO_8859_1);
+        return listNames(actual).stream()
+                .filter(name -> !recordedText.contains(name))
+                .toList();
+    }
+
+    /**
+     * Returns whether {@code actual} is {@code recorded} with further members, each of which is null, or has a default
+     * value and one of {@code addedNames}. Any other could be the entry of a map.
+     */
+    public static boolean hasOnlyGainedMembers(byte[] recorded, byte[] actual, Set<String> addedNames) {
+        Set<String> names = Set.copyOf(listAddedNames(recorded, actual));
+        Predicate<MatchResult> isAdded = member -> names.contains(member.group(1))
+                && (addedNames.contains(member.group(1))
+                        || member.group().startsWith("null", member.end(1) - member.start()));
+        return !names.isEmpty() && Arrays.equals(recorded, mapText(actual, text -> removeMatching(text, isAdded)));
+    }
+
+    private static String removeMatching(String json, Predicate<MatchResult> filter) {
+        String rest = LATER_MEMBER.matcher(json).replaceAll(member -> filter.test(member) ? "" : "$0");
+        return FIRST_MEMBER.matcher(rest).replaceAll(member -> filter.test(member) ? "{" : "$0");
     }
 
     /** A new member has its default in every element, so one of the {@code usedNames} was part of the earlier order. */

@@ -1,7 +1,9 @@
 package dev.untaint.model.step;
 
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RequestInfo;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -60,6 +62,11 @@ public sealed interface StepResult {
 
         public Await(Consumer<Consumer<CallOutput>> start) {
             this(start, false);
+        }
+
+        /** Returns whether an external call of {@code request} is sent again, unseen by its handler. */
+        public static boolean isRepeatedAfter(Outcome outcome, RequestInfo request) {
+            return outcome == LOST.outcome() || (outcome == Outcome.UNAVAILABLE && request.parentId() != Ids.NONE);
         }
 
         public Await(Consumer<Consumer<CallOutput>> start, boolean opensExchange) {

@@ -103,6 +103,7 @@ public sealed interface TaskItem {
      * @param sleepFloors of those steps; see {@link dev.untaint.model.replay.RerunClock}
      * @param values in the order of their steps
      * @param scannedSteps the sorted indexes of the steps in which a field without one of {@code values} is absent
+     * @param baseOps the sends and emits of the call's last replay, whose bytes an equal one keeps
      */
     record Predictions(
             byte @Nullable [] input,
@@ -111,7 +112,8 @@ public sealed interface TaskItem {
             long[] sleepFloors,
             List<PredictedValue> values,
             long[] scannedSteps,
-            List<PredictedReply> replies) {}
+            List<PredictedReply> replies,
+            List<Op> baseOps) {}
 
     /**
      * A field before and after the step that has {@code stepIndex} so far.

@@ -5,7 +5,6 @@ import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.json.JsonCodec;
 import dev.untaint.json.StoredJson;
-import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.step.CallOutput;
@@ -55,11 +54,10 @@ final class ExternalCall<I, O> {
             if (response.outcome() == Outcome.OK) {
                 memory.reserve(response.body().length);
                 return decodeResponse(response.body());
-            } else if (response.outcome() == Outcome.UNAVAILABLE
-                    && invocation.request().parentId() != Ids.NONE) {
-                thread.suspend(new StepResult.Sleep(retryMillis));
-            } else if (response.outcome() != StepResult.Await.LOST.outcome()) {
+            } else if (!StepResult.Await.isRepeatedAfter(response.outcome(), invocation.request())) {
                 throw new UntaintException(Outcomes.toErrorCode(response.outcome()), response.getMessage());
+            } else if (response.outcome() == Outcome.UNAVAILABLE) {
+                thread.suspend(new StepResult.Sleep(retryMillis));
             }
         }
     }

@@ -96,6 +96,7 @@ class ReplayThreadsTest {
                                 new long[0],
                                 List.of(new TaskItem.PredictedValue(0, "rate", new Value.Int(rate), null)),
                                 new long[0],
+                                List.of(),
                                 List.of()))))
                 .toList();
         CompletableFuture<byte[]> result = new CompletableFuture<>();

@@ -45,6 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Reruns a call that the release before canonical JSON has recorded. It read the rate 99, which is now 80. */
 @Timeout(60)
@@ -256,6 +257,39 @@ class ReplayedHandlersTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"{'cents':80,'memo':null}|{'cents':80}", "{'cents':81,'memo':null}|", "{'cents':80,'fee':0}|"})
+    void sendOfAMapKeepsTheBytesOfTheLastReplayOnlyIfItHasGainedANull(String json, @Nullable String expectedJson)
+            throws Exception {
+        Map<?, ?> input = new JsonMapper().readValue(json.replace('\'', '"'), TreeMap.class);
+
+        assertThat(rerunNewSend(CommandRef.of("ledger", "book", Object.class), input))
+                .isEqualTo(Objects.requireNonNullElse(expectedJson, json));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the sent input")
+    void sendThatTheOriginalLacksKeepsTheBytesOfTheLastReplayAfterItHasGainedAPrimitive() throws Exception {
+        record Payment(long cents, int fee) {}
+
+        assertThat(rerunNewSend(CommandRef.of("ledger", "book", Payment.class), new Payment(80, 0)))
+                .as("the sent input")
+                .isEqualTo("{'cents':80}");
+    }
+
+    /** Returns the input of a send that the original lacks, and that the last replay has made with 80 cents. */
+    private static <T> String rerunNewSend(CommandRef<T, Void> command, T input) throws Exception {
+        CallExecution rerun = rerun(
+                createService(createCorrectedPath(context -> context.send(command, "k", input))),
+                DeploymentHistory.EMPTY,
+                null,
+                List.of(new Op.Send(2, "ledger", "k", "book", "{\"cents\":80}".getBytes(UTF_8), 0)));
+        return new String(((Op.Send) rerun.steps().getLast().ops().getLast()).input(), UTF_8).replace('"', '\'');
+    }
+
     private static CallExecution rerunSendOfBooking() throws Exception {
         return rerun(
                 context -> context.send(BOOK, "k", Booking.create(getRate(context))),
@@ -293,9 +327,19 @@ class ReplayedHandlersTest {
                 .build();
     }
 
-    @SuppressWarnings("NullAway") // No handler here calls over HTTP, so the tickets need no network.
     private static CallExecution rerun(
             Service service, DeploymentHistory history, byte @Nullable [] recordedOutput, Op... recordedWrites)
+            throws Exception {
+        return rerun(service, history, recordedOutput, List.of(), recordedWrites);
+    }
+
+    @SuppressWarnings("NullAway") // No handler here calls over HTTP, so the tickets need no network.
+    private static CallExecution rerun(
+            Service service,
+            DeploymentHistory history,
+            byte @Nullable [] recordedOutput,
+            List<Op> baseOps,
+            Op... recordedWrites)
             throws Exception {
         var step = new TaskItem.OriginalStep(
                 List.of(),
@@ -324,7 +368,8 @@ class ReplayedHandlersTest {
                                 new TaskItem.PredictedValue(0, "rate", new Value.Int(80), null),
                                 new TaskItem.PredictedValue(0, "tier", createJson("'PREMIUM'"), null)),
                         new long[0],
-                        List.of()));
+                        List.of(),
+                        baseOps));
         try (NodeEventLoop loop = new NodeEventLoop("test")) {
             var host = new ServiceHost(
                     service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);

@@ -239,7 +239,7 @@ final class CorrectedRun extends HandlerRun {
     void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
         long derivedTimeMillis = clock.endStep(ended.hasReadTime());
         List<OutgoingCall> calls = new ArrayList<>();
-        List<Op> restoredOps = encodings.restoreOps(ops);
+        List<Op> restoredOps = encodings.restoreOps(ops, predictions.baseOps());
         steps.add(createStep(restoredOps, derivedTimeMillis, calls));
         StopReason reason = exceedsResult(ended, result)
                 ? StopReason.LIMIT_EXCEEDED

@@ -285,7 +285,9 @@ final class OriginalRun extends HandlerRun {
     private boolean hasRecordedEnd(StepResult result) {
         if (steps.size() + 1 < recorded.steps().size()) {
             return output == null
-                    && Digests.matchesResult(result, getRecord().endDigest())
+                    && (Digests.matchesResult(result, getRecord().endDigest())
+                            || Digests.matchesWithoutAddedMembers(
+                                    result, getRecord().endDigest()))
                     && (!(result instanceof StepResult.Call(List<CallTarget> targets))
                             || targets.size()
                                     == recorded.steps()

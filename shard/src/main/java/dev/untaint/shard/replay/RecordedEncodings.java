@@ -11,22 +11,29 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Compares what a version of a handler produces with one call's records. A member that a type has gained since, and
  * that has its default value, is no difference. Where a rerun produces such bytes again, it gets the recorded ones, so
- * that no reader, effect or report sees a change. Not thread-safe.
+ * that no reader, effect or report sees a change. The same holds for the sends and emits of an earlier replay. Not
+ * thread-safe.
  */
 final class RecordedEncodings {
     /** Only the order of the writes to one field, and that of the sends and emits, can be observed. */
     private static final Comparator<Op> BY_FIELD = Comparator.comparing(
             op -> op instanceof Op.Write write ? write.field() : null, Comparator.nullsLast(Comparator.naturalOrder()));
 
-    private record Encoding(Class<?> kind, String name, Value actual) {}
+    private record Encoding(Class<?> kind, String name, Value.Bytes actual) {}
 
     private final Map<Encoding, byte[]> recordedBytes = new HashMap<>();
+
+    /** The members that the call's types have gained since the original. */
+    private final Set<String> addedNames = new HashSet<>();
 
     /** Returns whether the steps have the same writes, sends and emits. */
     boolean matchOps(List<Op> recordedOps, List<Op> actualOps) {
@@ -54,13 +61,18 @@ final class RecordedEncodings {
         switch (actual) {
             case Op.Put put ->
                 recordedBytes.put(
-                        new Encoding(Op.Put.class, put.field(), put.after()),
+                        new Encoding(Op.Put.class, put.field(), (Value.Bytes) put.after()),
                         ((Value.Bytes) ((Op.Put) recorded).after()).value());
-            case Op.Send send -> recordedBytes.put(describeInput(send), ((Op.Send) recorded).input());
-            case Op.Emit emit -> recordedBytes.put(describePayload(emit), ((Op.Emit) recorded).payload());
+            case Op.Send send -> addEncoding(describeInput(send), ((Op.Send) recorded).input());
+            case Op.Emit emit -> addEncoding(describePayload(emit), ((Op.Emit) recorded).payload());
             default -> {}
         }
         return true;
+    }
+
+    private void addEncoding(Encoding encoding, byte[] recorded) {
+        recordedBytes.put(encoding, recorded);
+        addedNames.addAll(DefaultMembers.listAddedNames(recorded, encoding.actual.value()));
     }
 
     boolean matchOutput(byte[] recorded, byte[] actual) {
@@ -81,6 +93,37 @@ final class RecordedEncodings {
 
     List<Op> restoreOps(List<Op> ops) {
         return recordedBytes.isEmpty() ? ops : ops.stream().map(this::restoreOp).toList();
+    }
+
+    /** Like {@link #restoreOps(List)}, for a rerun whose last replay has had the sends and emits {@code baseOps}. */
+    List<Op> restoreOps(List<Op> ops, List<Op> baseOps) {
+        if (!baseOps.isEmpty()) {
+            Set<Encoding> baseEncodings = new LinkedHashSet<>(listEncodings(baseOps));
+            for (Encoding actual : listEncodings(ops)) {
+                if (!recordedBytes.containsKey(actual) && !baseEncodings.contains(actual)) {
+                    addBaseEncoding(actual, baseEncodings);
+                }
+            }
+        }
+        return restoreOps(ops);
+    }
+
+    private void addBaseEncoding(Encoding actual, Set<Encoding> baseEncodings) {
+        byte[] json = actual.actual.value();
+        baseEncodings.stream()
+                .filter(base -> base.kind == actual.kind && base.name.equals(actual.name))
+                .map(base -> base.actual.value())
+                .filter(base ->
+                        base.length < json.length && DefaultMembers.hasOnlyGainedMembers(base, json, addedNames))
+                .findFirst()
+                .ifPresent(base -> recordedBytes.put(actual, base));
+    }
+
+    private static List<Encoding> listEncodings(List<Op> ops) {
+        return ops.stream()
+                .filter(op -> op instanceof Op.Send || op instanceof Op.Emit)
+                .map(op -> op instanceof Op.Send send ? describeInput(send) : describePayload((Op.Emit) op))
+                .toList();
     }
 
     private Op restoreOp(Op op) {

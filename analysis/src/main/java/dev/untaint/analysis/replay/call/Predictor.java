@@ -84,7 +84,18 @@ final class Predictor {
                 schedule.sleepFloors,
                 predictor.listValues(),
                 predictor.scannedSteps.toLongArray(),
-                listReplies(data));
+                listReplies(data),
+                listBaseOps(data));
+    }
+
+    private static List<Op> listBaseOps(CallData data) {
+        CallExecution base = data.findBaseExecution();
+        return base == null
+                ? List.of()
+                : base.steps().stream()
+                        .flatMap(step -> step.ops().stream())
+                        .filter(op -> op instanceof Op.Send || op instanceof Op.Emit)
+                        .toList();
     }
 
     private void predictOps(int stepIndex, StepSite site, List<Op> ops) {

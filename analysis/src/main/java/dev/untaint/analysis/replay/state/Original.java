@@ -14,6 +14,8 @@ import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.Digests;
+import dev.untaint.model.step.StepResult;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -115,10 +117,21 @@ public final class Original {
         Suspension start = index == 0 ? null : ends[index - 1];
         List<RecordedOutput> replies = start == null ? List.of() : start.replies();
         for (RecordedOutput reply : replies) {
-            interrupted |= isInterruption(reply) && !isRepeated(index - 1);
+            interrupted |= isInterruption(reply) && !(isHiddenFromHandler(start, reply) && isRepeated(index - 1));
         }
         LoadedRecord record = recordsByStep[index];
         return new ExecutedStep(replies, record == null ? List.of() : record.ops, List.of(), 0, 0, calls);
+    }
+
+    /** Returns whether the SDK repeats a call after {@code reply}. Otherwise only the handler can have done so. */
+    private boolean isHiddenFromHandler(@Nullable Suspension wait, RecordedOutput reply) {
+        if (wait == null || wait.kind() != Suspension.Kind.EXTERNAL) {
+            return false;
+        } else if (wait.digest() == Digests.EXCHANGE_DIGEST) {
+            return reply.outcome() == StepResult.Await.DEFERRED.outcome();
+        }
+        return StepResult.Await.isRepeatedAfter(
+                reply.outcome(), records.getFirst().getStep().request());
     }
 
     /** Returns whether the step ends with an HTTP call that is made again, as after a handover or a lost response. */
