@@ -221,7 +221,7 @@ final class CanonicalWriter {
      * Returns the JSON of {@code members}, with the added ones last. An unknown member may be a later version's name
      * for an added one, and of two names of one member a reader takes the last.
      */
-    private static List<String> listInStoredOrder(SortedMap<String, String> members, Source source) {
+    private static List<String> listInStoredOrder(Map<String, String> members, Source source) {
         Collection<String> names = source.isImported() ? new TreeSet<>() : new LinkedHashSet<>();
         try (JsonParser parser =
                 JsonCodec.MAPPER.createParser(source.storedJson().toString())) {
