@@ -21,7 +21,6 @@ import dev.untaint.shard.stream.RecoveredState;
 import dev.untaint.shard.stream.Recovery;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
-import dev.untaint.shard.stream.StoreAdoption;
 import dev.untaint.shard.stream.StoreWriter;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -117,29 +116,12 @@ final class Session extends SessionScope {
 
     @Override
     protected void onRecovered(RecoveredState state) {
-        StoreAdoption adoption = context.adoption;
-        if (adoption != null && adoption.hasEpochOf(state)) {
-            adoptStore(adoption, state);
-            return;
-        }
-        context.adoption = null;
         Runnable restoreEffects = () -> effects.restore(
                 () -> calls.deferredEffects.restore(() -> calls.reconciliations.restore(() -> finishRecovery(state))));
         outbox.restore(
                 state,
                 () -> calls.inbox.markers.restore(
                         state, () -> outbox.interruptedChildren.restore(() -> repair.restoreHeldWork(restoreEffects))));
-    }
-
-    private void adoptStore(StoreAdoption adoption, RecoveredState state) {
-        if (!context.ids.hasCapacity()) {
-            schedule(DEADLINE_CHECK_MILLIS, () -> adoptStore(adoption, state));
-            return;
-        }
-        context.adoption = null;
-        clock.restore(state);
-        long position = adoption.appendDifference(this, context, state.epoch(), StoreAdoption.readMode());
-        stream.awaitDurable(position, () -> execute(() -> recovery.start(position)));
     }
 
     private void finishRecovery(RecoveredState state) {

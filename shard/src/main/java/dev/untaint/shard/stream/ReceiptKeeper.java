@@ -81,9 +81,6 @@ public final class ReceiptKeeper {
     public boolean startBranch(StreamMessage.StreamOpened opened) {
         Lineage lineage = opened.lineage();
         boolean isValid = isPrefixOf(lineage, opened.endPosition());
-        if (!isValid && isAheadOf(opened)) {
-            storeWriter.submit(() -> new StoreAdoption(context.store), adoption -> context.adoption = adoption);
-        }
         if (!isValid || storeObsolete) {
             setStoreAside();
         }
@@ -123,15 +120,6 @@ public final class ReceiptKeeper {
     /** The present branch has a durable record at {@code durablePosition}. */
     void advancePosition(long durablePosition) {
         position = Math.max(position, durablePosition);
-    }
-
-    /** Returns whether the store has more records than the stream, and no later owner has continued that. */
-    private boolean isAheadOf(StreamMessage.StreamOpened opened) {
-        return mark != null
-                && storeWriter.hasSteps()
-                && position > opened.endPosition()
-                && mark.branch().startMillis()
-                        >= opened.lineage().getPreviousBranch().startMillis();
     }
 
     private boolean isPrefixOf(Lineage lineage, long endPosition) {

@@ -8,7 +8,6 @@ import dev.untaint.protocol.environment.Environment;
 import dev.untaint.protocol.environment.RemoteClock;
 import java.util.EnumMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** What lasts as long as the process, across the {@link SessionScope sessions} of its stream. */
 public final class ShardContext {
@@ -34,9 +33,6 @@ public final class ShardContext {
 
     /** What fell due up to this time may have run, in entries that the log has lost. It is 0 without a loss. */
     public long lossMillis;
-
-    /** The store that was ahead of the log, until a session has appended what only it had. */
-    public @Nullable StoreAdoption adoption;
 
     private final long[] counts = new long[Counter.values().length];
     private long lastMessageId;

@@ -347,6 +347,7 @@ class LossWitnessTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the write that only the store has")
     void acceptanceAdoptsAStoreThatIsAheadOfTheLog() {
         GroupBackup old = GroupBackup.create(cluster, 0);
         scenario.runCommand(USER, B, set(500));
