@@ -114,6 +114,7 @@ One entry per design decision: the problem, each option that was tried with its 
 
 - [Failover of shards](failover.md)
 - [One way to judge health](health.md)
+- [When a restarted process is ready](standby-readiness.md)
 - [Zones](zones.md)
 - [Losing machines among 1,000 shards](losing-machines.md)
 - [Returning leadership to the preferred replica](leadership-transfer.md)

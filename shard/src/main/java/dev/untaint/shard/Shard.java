@@ -20,6 +20,7 @@ import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.call.GracefulStop;
 import dev.untaint.shard.call.PendingReplies;
 import dev.untaint.shard.repair.FeedStore;
+import dev.untaint.shard.repair.RepairFollower;
 import dev.untaint.shard.stream.Counter;
 import dev.untaint.shard.stream.ReceiptKeeper;
 import dev.untaint.shard.stream.ShardContext;
@@ -28,6 +29,7 @@ import dev.untaint.shard.stream.Standby;
 import dev.untaint.shard.stream.StoreWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -242,6 +244,31 @@ public final class Shard {
 
     public boolean isCurrentStandby() {
         return standby != null && standby.isCurrent();
+    }
+
+    /** See {@link Standby#isDisconnected}. */
+    public boolean isDisconnectedStandby() {
+        return standby != null && standby.isDisconnected();
+    }
+
+    /** Returns whether the shard has opened its stream, but has not started a call yet. */
+    public boolean isRecovering() {
+        return phase == Phase.OPEN && !session.repair.isCaughtUp();
+    }
+
+    /** Returns whether the shard has opened its stream, and its store still lacks records of it. */
+    public boolean isFetchingStream() {
+        return phase == Phase.OPEN && session.recovery.isFetching();
+    }
+
+    /** See {@link RepairFollower#findFeedProgress}. */
+    public OptionalLong findFeedProgress() {
+        return session.repair.findFeedProgress();
+    }
+
+    /** See {@link RepairFollower#expediteWork}. */
+    public void expediteRepairWork() {
+        session.repair.expediteWork();
     }
 
     /** See {@link Standby#isConfirmed}. */

@@ -22,6 +22,8 @@ final class MemberMonitor {
     private static final long SUSPECT_MILLIS = 2_500;
     private static final long DOWN_MILLIS = 4_000;
     private static final long LOST_MILLIS = 15_000;
+    /** With the standby's own timeout, this is as long as {@link #LOST_MILLIS}. */
+    private static final long CUT_OFF_MILLIS = 12_000;
     /**
      * Replaces both timeouts while many members are unresponsive, as in a large partition or at the cluster's start.
      */
@@ -48,6 +50,9 @@ final class MemberMonitor {
 
     private final LongSupplier monotonicMillis;
     private final Map<Integer, Entry> entries = new HashMap<>();
+    /** By shard id, the time since which the owner has served while its standby was disconnected. */
+    private final Map<Integer, Long> cutOffMillisByShard = new HashMap<>();
+
     private final long startMillis;
     private long massFailureUntilMillis = Long.MIN_VALUE;
     private boolean isMajorityResponsive;
@@ -100,9 +105,30 @@ final class MemberMonitor {
                         .allMatch(nodeId -> getUnresponsiveMillis(nodeId) >= MINORITY_FAILURE_TIMEOUT_MILLIS);
     }
 
-    /** Returns whether most members respond, but no member of {@code assignment} has sent its last heartbeat. */
-    boolean areAllCopiesLate(Assignment assignment) {
-        return isMajorityResponsive && assignment.streamNodeIds().allMatch(this::isLate);
+    /** Returns whether most members respond, but each member of {@code assignment} is late or disconnected. */
+    boolean areAllCopiesUnavailable(Assignment assignment) {
+        return isMajorityResponsive
+                && assignment.streamNodeIds().allMatch(nodeId -> isLate(nodeId) || isDisconnected(nodeId, assignment));
+    }
+
+    /** Returns whether the standby has been disconnected from a working log group for long. Call it in each round. */
+    boolean detectCutOffStandby(Assignment assignment) {
+        if (!isDisconnected(assignment.standbyId(), assignment)
+                || !hasRole(assignment.ownerId(), assignment, ShardReport.Role.SERVING)) {
+            cutOffMillisByShard.remove(assignment.shardId());
+            return false;
+        }
+        long now = monotonicMillis.getAsLong();
+        return now - cutOffMillisByShard.computeIfAbsent(assignment.shardId(), _ -> now) >= CUT_OFF_MILLIS;
+    }
+
+    boolean isDisconnected(int nodeId, Assignment assignment) {
+        return hasRole(nodeId, assignment, ShardReport.Role.DISCONNECTED);
+    }
+
+    boolean hasRole(int nodeId, Assignment assignment, ShardReport.Role role) {
+        ShardReport report = findShardReport(nodeId, assignment.shardId());
+        return report != null && report.role() == role;
     }
 
     boolean isLate(int nodeId) {

@@ -61,6 +61,7 @@ final class PlacementControl {
     private int sentLayoutVersion;
     private long planMillis = Long.MIN_VALUE / 2;
     private long nextBalanceRoundMillis = Long.MIN_VALUE;
+    private long nextStandbyListMillis = Long.MIN_VALUE;
     private int pendingProposalCount;
     private boolean urgent;
     private boolean tableLost;
@@ -168,7 +169,7 @@ final class PlacementControl {
         boolean layoutChanged = topology.getVersion() != sentLayoutVersion;
         boolean changed = !sentVersion.equals(table.getVersion()) || layoutChanged;
         Set<Integer> vacantShardIds = term.groups.listVacantShardIds();
-        urgent |= vacantShardIds.stream().map(table::getAssignment).anyMatch(monitor::areAllCopiesLate);
+        urgent |= vacantShardIds.stream().map(table::getAssignment).anyMatch(monitor::areAllCopiesUnavailable);
         if (pendingProposalCount > 0
                 || subscribers.isEmpty()
                 || now - planMillis < (urgent || changed ? MIN_PLAN_INTERVAL_MILLIS : PLAN_INTERVAL_MILLIS)) {
@@ -222,6 +223,10 @@ final class PlacementControl {
         if (mayBalance) {
             nextBalanceRoundMillis = nowMillis + PLAN_INTERVAL_MILLIS;
         }
+        boolean sendsStandbyLists = nowMillis >= nextStandbyListMillis && !awaitsHeartbeats();
+        if (sendsStandbyLists) {
+            nextStandbyListMillis = nowMillis + PLAN_INTERVAL_MILLIS;
+        }
         List<Assignment> changes = new ArrayList<>();
         List<Move> moves = new ArrayList<>();
         table.streamMembers()
@@ -241,12 +246,31 @@ final class PlacementControl {
                                     && planner.startBalancingMove(this::isStable, callsByHost))) {
                         nextBalanceMillisByService.put(service, nowMillis + BALANCE_PAUSE_MILLIS);
                     }
+                    if (sendsStandbyLists) {
+                        List<Assignment> missing = planner.listWithoutCurrentStandby();
+                        members.forEach(member -> sendMissingStandbys(member.nodeId(), missing));
+                    }
                     planner.getAssignments().stream()
                             .filter(next -> !next.equals(table.getAssignment(next.shardId())))
                             .forEach(changes::add);
                 });
         if (!changes.isEmpty()) {
             propose(new MetadataCommand.SaveAssignments(changes, moves));
+        }
+    }
+
+    private void sendMissingStandbys(int nodeId, List<Assignment> missing) {
+        MemberReport report = monitor.findReport(nodeId);
+        if (report != null
+                && (report.starting()
+                        || missing.stream()
+                                .anyMatch(assignment -> !assignment.hasNode(nodeId)
+                                        && report.findShard(assignment.shardId()) != null))) {
+            List<Integer> shardIds = missing.stream()
+                    .filter(assignment -> assignment.ownerId() != nodeId)
+                    .map(Assignment::shardId)
+                    .toList();
+            term.node.send(nodeId, new PlacementMessage.MissingStandbys(report.processId(), shardIds));
         }
     }
 

@@ -50,20 +50,20 @@ final class PlacementPlanner {
     /** Replaces the targets and standbys that are down, draining or have a failing store, and adds missing standbys. */
     void replaceUnusableMembers() {
         for (int index = 0; index < assignments.size(); index++) {
-            assignments.set(index, selectStandby(selectTarget(assignments.get(index))));
+            assignments.set(index, selectStandby(preferCurrentCopy(selectTarget(assignments.get(index)))));
         }
     }
 
     /**
-     * Gives a new standby to each shard that has lost all its processes. If the owner is only restarting, it keeps the
-     * shard.
+     * Gives a new standby to each shard whose processes are all lost or disconnected. If the owner is only
+     * restarting, it keeps the shard.
      *
      * @param vacantShardIds the shards for which the log groups have neither an owner nor a standby
      */
     void replaceLostStandbys(Set<Integer> vacantShardIds) {
         for (int index = 0; index < assignments.size(); index++) {
             Assignment assignment = assignments.get(index);
-            if (vacantShardIds.contains(assignment.shardId()) && monitor.areAllCopiesLate(assignment)) {
+            if (vacantShardIds.contains(assignment.shardId()) && monitor.areAllCopiesUnavailable(assignment)) {
                 assignments.set(index, selectThirdProcess(assignment, assignment::withStandby));
             }
         }
@@ -71,7 +71,7 @@ final class PlacementPlanner {
 
     private Assignment selectThirdProcess(Assignment assignment, Function<Integer, Assignment> assign) {
         return streamEligibleIds()
-                .filter(nodeId -> !monitor.isLate(nodeId))
+                .filter(nodeId -> !monitor.isLate(nodeId) && !monitor.isDisconnected(nodeId, assignment))
                 .min(Comparator.comparingLong(this::countCopies))
                 .filter(_ -> tryStartCopy.test(assignment.shardId()))
                 .map(assign)
@@ -80,7 +80,9 @@ final class PlacementPlanner {
 
     private Assignment selectTarget(Assignment assignment) {
         int targetId = assignment.targetId();
-        if (!members.containsKey(targetId)
+        if (monitor.isDisconnected(targetId, assignment) && isEligible(assignment.ownerId())) {
+            return assignment.withTarget(assignment.ownerId());
+        } else if (!members.containsKey(targetId)
                 || (isUsable(targetId)
                         && monitor.getHealth(targetId).compareTo(MemberMonitor.Health.DOWN) < 0
                         && !monitor.hasLostAllCopies(assignment))) {
@@ -94,10 +96,51 @@ final class PlacementPlanner {
         return selectThirdProcess(assignment, assignment::withTarget);
     }
 
+    /** A process that returns with its disk is current long before the one that has replaced it. */
+    private Assignment preferCurrentCopy(Assignment assignment) {
+        int ownerId = assignment.ownerId();
+        if (assignment.standbyId() == Member.NONE || hasCurrentStandby(assignment)) {
+            return assignment;
+        }
+        return streamEligibleIds()
+                .filter(nodeId -> nodeId != ownerId
+                        && isCurrent(nodeId, assignment)
+                        && countSharedDomains(ownerId, nodeId) <= countSharedDomains(ownerId, assignment.standbyId()))
+                .findFirst()
+                .map(assignment::withStandby)
+                .orElse(assignment);
+    }
+
+    /** Returns the assignments whose owner runs, and could not stop now, although it can get a standby. */
+    List<Assignment> listWithoutCurrentStandby() {
+        return assignments.stream()
+                .filter(assignment ->
+                        monitor.findReport(assignment.ownerId()) != null && !hasCurrentStandby(assignment))
+                .filter(assignment -> assignment.standbyId() != Member.NONE || !isAwaitingMembers(assignment.ownerId()))
+                .filter(assignment -> !isGroupDown(assignment))
+                .filter(assignment -> streamEligibleIds().anyMatch(nodeId -> nodeId != assignment.ownerId()))
+                .toList();
+    }
+
+    private boolean isGroupDown(Assignment assignment) {
+        return !monitor.hasRole(assignment.ownerId(), assignment, ShardReport.Role.SERVING)
+                && monitor.isDisconnected(assignment.standbyId(), assignment);
+    }
+
+    private boolean hasCurrentStandby(Assignment assignment) {
+        return assignment.streamNodeIds().anyMatch(nodeId -> isCurrent(nodeId, assignment));
+    }
+
+    private boolean isCurrent(int nodeId, Assignment assignment) {
+        return isEligible(nodeId) && monitor.hasRole(nodeId, assignment, ShardReport.Role.STANDBY);
+    }
+
     private Assignment selectStandby(Assignment assignment) {
         int ownerId = assignment.ownerId();
         int standbyId = assignment.standbyId();
-        boolean usable = isUsable(standbyId) && monitor.getHealth(standbyId) != MemberMonitor.Health.LOST;
+        boolean usable = !monitor.detectCutOffStandby(assignment)
+                && isUsable(standbyId)
+                && monitor.getHealth(standbyId) != MemberMonitor.Health.LOST;
         if ((usable && countSharedDomains(ownerId, standbyId) == 0)
                 || assignment.isMoving()
                 || !isEligible(ownerId)
@@ -111,6 +154,7 @@ final class PlacementPlanner {
         return streamEligibleIds()
                 .filter(nodeId -> nodeId != ownerId
                         && (!usable || countSharedDomains(ownerId, nodeId) < countSharedDomains(ownerId, standbyId)))
+                .filter(nodeId -> !monitor.isDisconnected(nodeId, assignment))
                 .filter(nodeId -> hasCopy(nodeId, assignment) || !isAwaitingMembers(ownerId))
                 .min(Comparator.<Integer>comparingInt(nodeId -> countSharedDomains(ownerId, nodeId))
                         .thenComparing(nodeId -> !hasCopy(nodeId, assignment))
@@ -151,6 +195,9 @@ final class PlacementPlanner {
             double weight = getWeight.applyAsDouble(assignment);
             double sourceWeight = weights.getOrDefault(assignment.ownerId(), 0.0);
             for (int targetId : targetIds) {
+                if (monitor.isDisconnected(targetId, assignment)) {
+                    continue;
+                }
                 double targetWeight = weights.getOrDefault(targetId, 0.0);
                 double maxWeight = Math.max(sourceWeight - weight, targetWeight + weight);
                 if (maxWeight < REQUIRED_LOAD_RATIO * sourceWeight

@@ -44,6 +44,7 @@ final class FailoverControl {
             long witnessEndMillis,
             long lastMessageMillis,
             boolean current,
+            boolean disconnected,
             boolean claiming,
             boolean replacement) {}
 
@@ -73,11 +74,11 @@ final class FailoverControl {
             ownerDomainsByShard.put(shardId, follow.ownerDomain());
         }
         if (follow.current() && sessions.containsKey(shardId)) {
-            putStandby(shardId, false, false, false);
+            putStandby(shardId, false, follow.disconnected(), false, false);
         }
     }
 
-    private void putStandby(int shardId, boolean current, boolean claiming, boolean replacement) {
+    private void putStandby(int shardId, boolean current, boolean disconnected, boolean claiming, boolean replacement) {
         long now = term.node.getMonotonicMillis();
         int nodeId = term.node.shardAddresses().getNodeId(shardId);
         Map<Integer, Standby> standbys = standbysByShard.computeIfAbsent(shardId, _ -> new TreeMap<>());
@@ -91,7 +92,8 @@ final class FailoverControl {
                         nodeId,
                         previous == null ? witnessEndMillis : previous.witnessEndMillis,
                         now,
-                        current,
+                        current && !disconnected,
+                        disconnected,
                         claiming,
                         previous == null ? replacement : previous.replacement));
     }
@@ -112,6 +114,7 @@ final class FailoverControl {
         putStandby(
                 shardId,
                 follow.current(),
+                follow.disconnected(),
                 follow.claiming(),
                 follow.receipt().getWriterEpoch() == 0 && isVacant(session));
         term.node.send(
@@ -192,7 +195,7 @@ final class FailoverControl {
                 .anyMatch(millis -> millis > 2 * Leases.HEARTBEAT_MILLIS && millis < MASS_FAILURE_DELAY_MILLIS);
     }
 
-    /** The coordinator gives these a new standby, if it misses the heartbeats of their processes too. */
+    /** The coordinator gives these a new standby, if it finds their processes late or disconnected too. */
     List<Integer> listVacantShardIds() {
         return sessions.values().stream()
                 .filter(this::isVacant)
@@ -202,7 +205,8 @@ final class FailoverControl {
 
     private boolean isVacant(ShardSession session) {
         StreamSession stream = session.getStream();
-        return !standbysByShard.containsKey(session.getId())
+        return standbysByShard.getOrDefault(session.getId(), Map.of()).values().stream()
+                        .allMatch(Standby::disconnected)
                 && hasOwnerTimedOut(stream, term.node.getMonotonicMillis())
                 && stream.getState().writerEpoch() > 0
                 && !stream.getState().released();

@@ -4,6 +4,7 @@ import dev.untaint.control.lineage.LogIds;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.protocol.environment.ReplicaControl;
 import dev.untaint.protocol.health.CandidateProber;
@@ -32,6 +33,9 @@ final class LeaderHealth {
     private static final int DISK_OBSERVER_ID = -1;
     private static final int CPU_OBSERVER_ID = -2;
     private static final int REPLAY_OBSERVER_ID = -3;
+
+    /** That of the standby of shard 0. The others follow downwards. */
+    private static final int FIRST_STANDBY_OBSERVER_ID = -4;
 
     /** A repair uses only the leader's disk, and may add this lag. */
     private static final long REPAIR_DISK_DELAY_MILLIS = 500;
@@ -77,6 +81,10 @@ final class LeaderHealth {
     private final ReplaySpeedCheck replaySpeed;
     private final Degradation degradation = new Degradation();
     private final Map<Integer, ObservedLog> observedLogs = new TreeMap<>();
+
+    /** For each shard whose standby does not reach this leader: its last append, or else the standby's first probe. */
+    private final Map<Integer, Long> appendMillisByShard = new TreeMap<>();
+
     private long exchangeStartMillis = Long.MAX_VALUE;
     private RepairWork repairWork = RepairWork.UNKNOWN;
     private boolean isYielding;
@@ -107,6 +115,10 @@ final class LeaderHealth {
         int leader = log.getLeaderReplica();
         int observerId = probe.observerId();
         if (leader == replica && mayObserve(observerId, observerNodeId)) {
+            if (NodeIds.isShard(observerId) && node.shardAddresses().getOwnerNodeId(observerId) != observerNodeId) {
+                onStandbyProbe(observerNodeId, probe);
+                return;
+            }
             // Of two leaders that do not reach each other, the one with the higher log id yields first.
             boolean isEssential = !NodeIds.isShard(observerId) && observerId <= getObserverId();
             // Only the leader can compare its own CPU time with that of its idle followers.
@@ -122,15 +134,24 @@ final class LeaderHealth {
         }
     }
 
-    /** A service's process counts only for a stream of this group that it owns. */
+    /** A standby's broken link is listed, but moves the leadership only while no owner appends to its stream. */
+    private void onStandbyProbe(int observerNodeId, HealthMessage.Probe probe) {
+        if (probe.delaysMillis()[replica] == HealthJudge.NO_RESPONSE) {
+            long now = node.getMonotonicMillis();
+            long appendMillis = appendMillisByShard.computeIfAbsent(probe.observerId(), _ -> now);
+            int weight = now - appendMillis >= Leases.EXPIRY_MILLIS ? 1 : 0;
+            addObservation(
+                    FIRST_STANDBY_OBSERVER_ID - probe.observerId(), observerNodeId, weight, probe.delaysMillis());
+        }
+    }
+
+    /** A service's process counts only for a stream of this group. */
     private boolean mayObserve(int observerId, int observerNodeId) {
         if (!NodeIds.isShard(observerId)) {
             return NodeIds.isLogNode(observerNodeId);
         }
         ShardInfo shard = node.topology().get().findShard(observerId);
-        return shard != null
-                && shard.group() == logId
-                && node.shardAddresses().getOwnerNodeId(observerId) == observerNodeId;
+        return shard != null && shard.group() == logId;
     }
 
     private void addObservation(int observerId, int observerNodeId, int weight, long[] delaysMillis) {
@@ -160,7 +181,9 @@ final class LeaderHealth {
 
     void onAppend(int shardId) {
         if (!judge.getObservations().isEmpty()) {
-            judge.recordServed(shardId, node.shardAddresses().getNodeId(shardId), node.getMonotonicMillis());
+            long now = node.getMonotonicMillis();
+            judge.recordServed(shardId, node.shardAddresses().getNodeId(shardId), now);
+            appendMillisByShard.replace(shardId, now);
         }
     }
 
@@ -217,6 +240,9 @@ final class LeaderHealth {
         boolean isLeader = log.getLeaderReplica() == replica;
         disks.onTick(nowMillis, other -> isLeader || other == replica);
         degradation.onTick(nowMillis, getOwnDelayMillis());
+        appendMillisByShard
+                .keySet()
+                .removeIf(shardId -> !judge.getObservations().containsKey(FIRST_STANDBY_OBSERVER_ID - shardId));
         if (isLeader) {
             observeLogs(nowMillis);
             compareDisks(repairDiskDelayMillis);
@@ -353,6 +379,6 @@ final class LeaderHealth {
                 findings.add(new HealthFinding(HealthFinding.Kind.STARVED_CPU, nodeId, Member.NONE, cpuDelayMillis));
             }
         }
-        return findings;
+        return findings.stream().distinct().toList();
     }
 }

@@ -103,7 +103,7 @@ class PlacementPlannerTest {
             assignments.add(Assignment.createInitial(assignments.size()).withOwner(nodeId, 1));
         }
         monitor.addReport(new MemberReport(
-                members.getLast(), 1, false, 0, false, shards, new CodeDigests(0, 0, List.of(), List.of())));
+                members.getLast(), 1, false, false, 0, false, shards, new CodeDigests(0, 0, List.of(), List.of())));
     }
 
     private PlacementPlanner createPlanner() {

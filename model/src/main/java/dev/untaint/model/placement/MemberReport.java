@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * What a process tells the coordinator.
  *
  * @param processId random, and changes with each start
+ * @param starting it is not ready before it has been told that no shard of its service lacks a current standby
  * @param cpuDelayMillis what the process's lack of CPU time adds to a request
  * @param degraded it has given up a shard for that, and is still slow
  */
 public record MemberReport(
         Member member,
         long processId,
+        boolean starting,
         boolean stopping,
         long cpuDelayMillis,
         boolean degraded,

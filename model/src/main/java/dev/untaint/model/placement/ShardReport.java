@@ -24,6 +24,8 @@ public record ShardReport(
         STANDBY,
         /** It asks for the stream, recovers, waits for a lease, or releases the stream. */
         UNAVAILABLE,
-        SERVING
+        SERVING,
+        /** It would follow the stream, but the log group has not responded to it for seconds. */
+        DISCONNECTED
     }
 }

@@ -14,6 +14,9 @@ public final class Leases {
     /** Bounds what a shard adds to both times while its commits are slow. */
     public static final int MAX_EXTENSION_MILLIS = 2_000;
 
+    /** An owner that sends nothing for longer loses its stream, unless it reports a stall. */
+    public static final long MAX_EXPIRY_MILLIS = getExpiryMillis(MAX_EXTENSION_MILLIS);
+
     /** A task may block an event loop, or compute on it, for this long, which is a step's timeout. */
     public static final long MAX_TASK_MILLIS = 10_000;
 

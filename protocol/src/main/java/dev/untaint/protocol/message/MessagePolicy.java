@@ -51,12 +51,14 @@ public final class MessagePolicy {
                 NodeIds.isLogNode(nodeId)
                         && (heartbeat.report() == null
                                 || heartbeat.report().member().service().equals(services.apply(senderNodeId)));
-            case PlacementMessage.Update _ -> NodeIds.isLogNode(senderNodeId);
+            case PlacementMessage.Update _, PlacementMessage.MissingStandbys _ -> NodeIds.isLogNode(senderNodeId);
             case PlacementMessage.OwnerUnreachable _ -> !NodeIds.isLogNode(nodeId) && !NodeIds.isLogNode(senderNodeId);
             case PlacementMessage _ -> isSameService(senderNodeId, nodeId);
             case HealthMessage.RelayedProbe _ -> NodeIds.isLogNode(senderNodeId);
-            // A leader counts a probe's observation only for a stream that its sender owns.
-            case HealthMessage.Probe _ -> NodeIds.isLogNode(nodeId) || isSameService(senderNodeId, nodeId);
+            case HealthMessage.Probe probe
+            when NodeIds.isLogNode(nodeId) ->
+                NodeIds.isLogNode(senderNodeId) || maySendAs(senderNodeId, probe.observerId());
+            case HealthMessage.Probe _ -> isSameService(senderNodeId, nodeId);
             case HealthMessage.ProbeReply _ -> NodeIds.isLogNode(senderNodeId) || isSameService(senderNodeId, nodeId);
             default -> isBodyPermitted(senderNodeId, nodeId, message);
         };

@@ -39,6 +39,15 @@ public sealed interface PlacementMessage extends Message {
     @Tag(109)
     record OwnerUnreachable(int shardId) implements PlacementMessage {}
 
+    /**
+     * The coordinator lists the shards of the receiver's service that other processes own, and that still wait for a
+     * current standby. It tells a process that is starting, or that has a spare copy of one of them.
+     *
+     * @param processId that of the receiver's last report, which the list takes into account
+     */
+    @Tag(111)
+    record MissingStandbys(long processId, List<Integer> shardIds) implements PlacementMessage {}
+
     enum Readiness {
         READY,
         CATCHING_UP,

@@ -151,7 +151,8 @@ public sealed interface StreamMessage extends ShardMessage {
     /**
      * A standby asks where the stream ends, and has its receipt checked like an owner's.
      *
-     * @param current its store lacks so little that it could take over at once
+     * @param current at the last response, its store lacked so little that it could take over at once
+     * @param disconnected it has had no response for seconds, so an offer may not reach it either
      * @param claiming it is the process that should get the stream next
      * @param ownerDomain the owner's failure domain, or an empty string if that is unknown or also the standby's
      */
@@ -161,6 +162,7 @@ public sealed interface StreamMessage extends ShardMessage {
             long layoutDigest,
             StreamReceipt receipt,
             boolean current,
+            boolean disconnected,
             boolean claiming,
             int cutOffCallerCount,
             String ownerDomain)

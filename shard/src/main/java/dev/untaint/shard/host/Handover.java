@@ -1,29 +1,31 @@
 package dev.untaint.shard.host;
 
-import dev.untaint.model.placement.Assignment;
-import dev.untaint.model.placement.Member;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.message.PlacementMessage;
 import dev.untaint.shard.Shard;
 import dev.untaint.shard.call.GracefulStop;
 import dev.untaint.shard.call.HandoverRule;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes one shard to another process without failing a call. The successor catches up first, and the shard's effect
- * attempts and exchanges over HTTP end. Then the shard refuses new calls, which wait at their callers, and releases its
- * stream once the {@link HandoverRule} waits for no running one. If they take too long, it serves again, and repeats
- * the attempt when they have ended. It runs on the owner thread.
+ * Passes one shard to another process without failing a call. The successor catches up first, and the shard's sweep,
+ * effect attempts and exchanges over HTTP end. Then the shard refuses new calls, which wait at their callers, and
+ * releases its stream once the {@link HandoverRule} waits for no running one. If they take too long, it serves again,
+ * and repeats the attempt when they have ended. It runs on the owner thread.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
-    private static final long RESPONSE_TIMEOUT_MILLIS = 1_000;
-    /** How long a successor's readiness is valid. */
-    private static final long READY_MILLIS = 100;
+
+    /** A stopping owner that does not serve waits this long for its lease, as during an election. */
+    private static final long OUTAGE_TIMEOUT_MILLIS = 5_000;
+
+    /** A repair that has not advanced for this long is blocked, and may need this handover to go on. */
+    private static final long REPAIR_STALL_MILLIS = 5_000;
+
+    /** A stopping process waits at most this long for a repair, which leaves time for the attempts. */
+    private static final long REPAIR_TIMEOUT_MILLIS = 35_000;
 
     private static final long QUIESCE_TIMEOUT_MILLIS = 200;
     private static final long IDLE_CHECK_MILLIS = 2;
@@ -32,8 +34,7 @@ final class Handover {
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final int MAX_PAUSE_DOUBLINGS = 6;
-    private static final int MAX_SUCCESSORS = 4;
-    /** After this long, a stopping process gives up a successor that lags, or makes its last attempt. */
+    /** After this long, a stopping process makes its last attempt. */
     private static final long STOP_TIMEOUT_MILLIS = 10_000;
 
     /** So that one long call does not cause the last attempt. */
@@ -51,15 +52,13 @@ final class Handover {
     private final HostContext host;
     private final ShardInfo info;
     private final Shard shard;
-    private final Set<Integer> unavailableIds = new HashSet<>();
+    private final Successors successors;
     private final long startMillis;
-    private int successorId = Member.NONE;
     private int attemptCount;
-    private long responseMillis;
     private long servingMillis;
-    private long readyUntilMillis = Long.MIN_VALUE;
     private long nextAttemptMillis = Long.MIN_VALUE;
-    private long lastReadyMillis = Long.MIN_VALUE;
+    private OptionalLong feedProgress = OptionalLong.empty();
+    private long feedProgressMillis;
     private long pauseStartMillis = NOT_PAUSED;
     private long failureMillis;
     private boolean lastAttemptFailed;
@@ -68,6 +67,7 @@ final class Handover {
         this.host = host;
         this.info = info;
         this.shard = shard;
+        successors = new Successors(host, info);
         startMillis = host.getMonotonicMillis();
         servingMillis = startMillis;
         failureMillis = startMillis;
@@ -75,61 +75,34 @@ final class Handover {
 
     /** Call it at each tick. Returns false once a stopping process should wait no longer. */
     boolean requestTakeover(long nowMillis) {
-        if (nowMillis - responseMillis > RESPONSE_TIMEOUT_MILLIS) {
-            onUnavailable(successorId);
-        }
-        int nextId = selectSuccessor();
-        if (nextId != successorId) {
-            successorId = nextId;
-            responseMillis = nowMillis;
-            readyUntilMillis = Long.MIN_VALUE;
-        }
-        if (successorId == Member.NONE) {
-            if (!host.stopping) {
-                unavailableIds.clear();
-            }
+        Successors.Scope scope = host.stopping || shard.isStoreFailing()
+                ? Successors.Scope.ANY_PROCESS
+                : shard.isFetchingStream() ? Successors.Scope.COPIES : Successors.Scope.TARGET;
+        if (!successors.requestTakeover(scope)) {
             return false;
         }
-        host.environment.network().send(successorId, new PlacementMessage.PrepareTakeover(info.id()));
-        if (shard.isServing() || shard.isQuiescing()) {
+        if (host.stopping) {
+            shard.expediteRepairWork();
+        }
+        if (shard.isServing() || shard.isQuiescing() || shard.isRecovering()) {
             servingMillis = nowMillis;
         }
-        if (nowMillis < readyUntilMillis) {
-            lastReadyMillis = nowMillis;
-        }
-        boolean isSuccessorReady = nowMillis < lastReadyMillis + RESPONSE_TIMEOUT_MILLIS;
         return !lastAttemptFailed
-                && nowMillis - startMillis < (isSuccessorReady ? ShardHost.MAX_HANDOVER_MILLIS : STOP_TIMEOUT_MILLIS)
-                && nowMillis - servingMillis < RESPONSE_TIMEOUT_MILLIS;
+                && nowMillis - startMillis < ShardHost.MAX_HANDOVER_MILLIS
+                && nowMillis - servingMillis < OUTAGE_TIMEOUT_MILLIS;
     }
 
     void onStatus(int senderNodeId, PlacementMessage.Readiness readiness) {
-        if (readiness == PlacementMessage.Readiness.UNAVAILABLE) {
-            onUnavailable(senderNodeId);
-        } else if (senderNodeId == successorId) {
-            responseMillis = host.getMonotonicMillis();
-            readyUntilMillis =
-                    readiness == PlacementMessage.Readiness.READY ? responseMillis + READY_MILLIS : Long.MIN_VALUE;
-        }
-    }
-
-    void onUnavailable(int nodeId) {
-        if (nodeId == successorId) {
-            unavailableIds.add(nodeId);
-            readyUntilMillis = Long.MIN_VALUE;
-        }
+        successors.onStatus(senderNodeId, readiness);
     }
 
     void startAttemptIfReady(long nowMillis) {
-        if (nowMillis < readyUntilMillis && shard.isStoreFailing() && !shard.isServing() && !shard.isQuiescing()) {
-            LOG.warn("{} gives up {}, since its store keeps failing", host.self.name(), info.getName());
-            shard.handOver();
+        if (!successors.hasReadySuccessor() || shard.isQuiescing()) {
             return;
-        }
-        if (nowMillis >= readyUntilMillis
-                || nowMillis < nextAttemptMillis
-                || !shard.isServing()
-                || !prepareAttempt(nowMillis)) {
+        } else if (!shard.isServing()) {
+            releaseIfUnableToServe(nowMillis);
+            return;
+        } else if (nowMillis < nextAttemptMillis || awaitsRepair(nowMillis) || !prepareAttempt(nowMillis)) {
             return;
         }
         boolean last = host.stopping
@@ -143,6 +116,33 @@ final class Handover {
         shard.setQuiescing(true);
         releaseWhenIdle(
                 nowMillis + (last ? LAST_QUIESCE_TIMEOUT_MILLIS : QUIESCE_TIMEOUT_MILLIS << doublingCount), last);
+    }
+
+    /** An owner that only lacks its lease may have running calls, and waits. */
+    private void releaseIfUnableToServe(long nowMillis) {
+        if (shard.isStoreFailing() || shard.isFetchingStream() || (host.stopping && shard.isRecovering())) {
+            LOG.warn(
+                    "{} gives {} up to node {}, since its store {}",
+                    host.self.name(),
+                    info.getName(),
+                    successors.getLastReadyId(),
+                    shard.isStoreFailing() ? "keeps failing" : "is not loaded");
+            host.handoverMillis = nowMillis;
+            shard.handOver();
+        }
+    }
+
+    /** Returns whether the successor would need the feed of a repair that this owner is about to finish. */
+    private boolean awaitsRepair(long nowMillis) {
+        OptionalLong progress = shard.findFeedProgress();
+        if (!progress.equals(feedProgress)) {
+            feedProgress = progress;
+            feedProgressMillis = nowMillis;
+        }
+        return progress.isPresent()
+                && !shard.isStoreFailing()
+                && nowMillis - feedProgressMillis < REPAIR_STALL_MILLIS
+                && !(host.stopping && nowMillis - startMillis >= REPAIR_TIMEOUT_MILLIS);
     }
 
     /** Returns false while the shard, which still serves, has slow work that is worth waiting for. */
@@ -168,13 +168,13 @@ final class Handover {
         long now = host.getMonotonicMillis();
         if (!shard.isQuiescing()) {
             return;
-        } else if (shard.releaseIfIdle()) {
+        } else if (!awaitsRepair(now) && shard.releaseIfIdle()) {
             host.handoverMillis = now;
             LOG.info(
                     "{} hands {} over to node {} in attempt {}",
                     host.self.name(),
                     info.getName(),
-                    successorId,
+                    successors.getLastReadyId(),
                     attemptCount);
         } else if (now < deadlineMillis) {
             host.environment.clock().schedule(IDLE_CHECK_MILLIS, () -> releaseWhenIdle(deadlineMillis, last));
@@ -189,24 +189,5 @@ final class Handover {
             // The random part separates two shards whose running calls wait for each other.
             nextAttemptMillis = now + pauseMillis + host.environment.random().nextLong(pauseMillis);
         }
-    }
-
-    private int selectSuccessor() {
-        Assignment assignment = host.table.getAssignment(info.id());
-        if (!host.stopping && !shard.isStoreFailing()) {
-            return assignment.targetId();
-        }
-        return IntStream.concat(
-                        IntStream.of(assignment.targetId(), assignment.standbyId(), assignment.ownerId(), info.id()),
-                        host.table
-                                .streamMembers()
-                                .filter(member -> member.service().equals(info.service()))
-                                .mapToInt(Member::nodeId))
-                .filter(nodeId -> nodeId != Member.NONE && nodeId != host.self.nodeId() && !host.isDrained(nodeId))
-                .distinct()
-                .limit(MAX_SUCCESSORS)
-                .filter(nodeId -> !unavailableIds.contains(nodeId))
-                .findFirst()
-                .orElse(Member.NONE);
     }
 }

@@ -30,6 +30,8 @@ final class HostedShard {
     private static final long TAKEOVER_REQUEST_MILLIS = 1_000;
     /** A store that the assignment does not need is deleted after this long. */
     private static final long UNASSIGNED_TIMEOUT_MILLIS = 10_000;
+    /** An owner that has fetched its stream for this long looks for a copy that is complete. */
+    private static final long MAX_FETCH_MILLIS = 500;
     /** The weight of the newest second in the rate of calls. */
     private static final double RATE_SMOOTHING = 0.3;
 
@@ -46,6 +48,7 @@ final class HostedShard {
     private @Nullable Handover handover;
     private long takeoverRequestMillis = Long.MIN_VALUE / 2;
     private long neededMillis;
+    private long notFetchingMillis;
     private long handedOverEpoch;
     private long rateMillis;
     private long rateCallCount;
@@ -70,6 +73,7 @@ final class HostedShard {
         leaderObserver = new LeaderObserver(shared.network(), info.id(), shard);
         neededMillis = host.getMonotonicMillis();
         rateMillis = neededMillis;
+        notFetchingMillis = neededMillis;
         stalledCalls = new StalledCalls(neededMillis);
     }
 
@@ -148,9 +152,19 @@ final class HostedShard {
     PlacementMessage.Readiness prepareTakeover() {
         takeoverRequestMillis = host.getMonotonicMillis();
         neededMillis = takeoverRequestMillis;
+        if (shard.isDisconnectedStandby()) {
+            return PlacementMessage.Readiness.UNAVAILABLE;
+        }
         return shard.prepareTakeover(health.getCutOffCallerCount())
                 ? PlacementMessage.Readiness.READY
                 : PlacementMessage.Readiness.CATCHING_UP;
+    }
+
+    /** The assigned standby is not current, so this copy may be the only one that could take over. */
+    void onStandbyMissing() {
+        if (!host.isDrained(host.self.nodeId())) {
+            neededMillis = host.getMonotonicMillis();
+        }
     }
 
     void onTakeoverStatus(int senderNodeId, PlacementMessage.Readiness readiness) {
@@ -188,8 +202,12 @@ final class HostedShard {
         if (isNeeded(assignment)) {
             neededMillis = nowMillis;
         }
+        if (!shard.isFetchingStream()) {
+            notFetchingMillis = nowMillis;
+        }
         if (shard.isOwner()
                 && (host.stopping
+                        || nowMillis - notFetchingMillis >= MAX_FETCH_MILLIS
                         || shard.isStoreFailing()
                         || (assignment.ownerId() == nodeId && assignment.isMoving()))) {
             continueHandover(nowMillis, mayQuiesce);
@@ -242,7 +260,6 @@ final class HostedShard {
         return role == ShardReport.Role.SERVING
                 || (role == ShardReport.Role.STANDBY
                         && !isOwnerUnknown()
-                        && shard.isFollowing()
                         && shard.getGroupStopReason().isEmpty());
     }
 
@@ -259,7 +276,9 @@ final class HostedShard {
     }
 
     ShardReport.Role getRole() {
-        if (shard.isStandby()) {
+        if (shard.isDisconnectedStandby()) {
+            return ShardReport.Role.DISCONNECTED;
+        } else if (shard.isStandby()) {
             return shard.isCurrentStandby() ? ShardReport.Role.STANDBY : ShardReport.Role.CATCHING_UP;
         }
         return shard.isServing() || shard.isQuiescing() ? ShardReport.Role.SERVING : ShardReport.Role.UNAVAILABLE;

@@ -9,7 +9,10 @@ import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.shard.Shard;
 import org.jspecify.annotations.Nullable;
 
-/** Probes the replicas of a shard's log group while the shard gets no acknowledgements. It runs on the owner thread. */
+/**
+ * Probes the replicas of a shard's log group while an owner gets no acknowledgements, or a standby no responses. It
+ * runs on the owner thread.
+ */
 final class LeaderObserver {
     /** Two heartbeats. A pause of this process adds no ticks. */
     private static final int ACK_TIMEOUT_TICKS = 10;
@@ -38,7 +41,7 @@ final class LeaderObserver {
 
     void onTick(long nowMillis) {
         ShardInfo info = shard.getTopology().findShard(shardId);
-        if (info == null || shard.isStandby()) {
+        if (info == null || (shard.isStandby() && !shard.isDisconnectedStandby())) {
             silentTickCount = 0;
             prober = null;
             return;

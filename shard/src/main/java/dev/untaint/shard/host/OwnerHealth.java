@@ -48,6 +48,8 @@ final class OwnerHealth {
     private static final long WINDOW_MILLIS = 350;
 
     private static final long PROBE_INTERVAL_MILLIS = 1_000;
+
+    /** The standby's readiness is valid for this long, and until the next tick, however late that is. */
     private static final long READY_MILLIS = 1_000;
 
     /** The running calls get this long to end, and twice the process's delay. */
@@ -73,6 +75,7 @@ final class OwnerHealth {
     private @Nullable CandidateProber standbyProber;
 
     private long standbyReadyMillis = NEVER;
+    private long tickMillis = NEVER;
     private long probeMillis = NEVER;
     private long claimMillis = NEVER;
     private long releaseDeadlineMillis = NEVER;
@@ -160,7 +163,7 @@ final class OwnerHealth {
             standbyProber = null;
         } else {
             compareWithStandby(nowMillis);
-            if (!judge.selectSuccessors(nowMillis).isEmpty() && nowMillis - standbyReadyMillis < READY_MILLIS) {
+            if (!judge.selectSuccessors(nowMillis).isEmpty() && tickMillis - standbyReadyMillis < READY_MILLIS) {
                 startRelease(nowMillis);
             }
         }
@@ -169,6 +172,7 @@ final class OwnerHealth {
         } else if (releaseDeadlineMillis != NEVER && !shard.releaseIfIdle() && nowMillis >= releaseDeadlineMillis) {
             shard.handOver(); // Its running calls may wait for callees that it cannot reach.
         }
+        tickMillis = nowMillis;
     }
 
     private void compareWithStandby(long nowMillis) {

@@ -89,6 +89,7 @@ public final class ShardHost {
     private final ShardStores stores;
     private final PlacementFollower placement;
     private final RequestForwarder forwarder;
+    private final StartupCheck startup;
     private final Int2ObjectLinkedOpenHashMap<HostedShard> shards = new Int2ObjectLinkedOpenHashMap<>();
     /** The shards that are to be hosted, until their stores are open. */
     private final Set<Integer> requestedShardIds = new TreeSet<>();
@@ -146,6 +147,7 @@ public final class ShardHost {
         placement = new PlacementFollower(environment.network(), onMember);
         host = new HostContext(self, topology, options, environment, code, placement.getTable(), new RouteListener());
         forwarder = new RequestForwarder(host, shards::get);
+        startup = new StartupCheck(host.getMonotonicMillis());
         processId = environment.random().nextLong();
     }
 
@@ -197,6 +199,8 @@ public final class ShardHost {
             }
             case ShardMessage body -> onMessage(senderNodeId, new Routed(senderNodeId, host.self.nodeId(), 0, body));
             case PlacementMessage.Update update when NodeIds.isLogNode(senderNodeId) -> onUpdate(senderNodeId, update);
+            case PlacementMessage.MissingStandbys missing
+            when missing.processId() == processId -> onMissingStandbys(missing.shardIds());
             case PlacementMessage.PrepareTakeover(int shardId) ->
                 host.environment
                         .network()
@@ -274,8 +278,9 @@ public final class ShardHost {
                 ? member != null && (shards.values().stream().anyMatch(HostedShard::isReady) || canForward())
                 : home.isReady()
                         || (home.hasBeenReady() && shards.values().stream().anyMatch(HostedShard::isReady));
+        startup.update(host.getMonotonicMillis(), home, shards.values());
         return ready
-                ? Optional.empty()
+                ? startup.isPassed() ? Optional.empty() : Optional.of(startup.describeWait())
                 : shards.values().stream()
                         .map(hosted -> hosted.shard.getGroupStopReason())
                         .filter(reason -> !reason.isEmpty())
@@ -358,6 +363,13 @@ public final class ShardHost {
         }
     }
 
+    private void onMissingStandbys(List<Integer> shardIds) {
+        startup.onMissingStandbys(shardIds, host.getMonotonicMillis());
+        shards.values().stream()
+                .filter(hosted -> shardIds.contains(hosted.getId()))
+                .forEach(HostedShard::onStandbyMissing);
+    }
+
     private PlacementMessage.Readiness prepareTakeover(int shardId) {
         HostedShard hosted = shards.get(shardId);
         if (host.stopping
@@ -385,6 +397,7 @@ public final class ShardHost {
             List.copyOf(shards.values()).stream().filter(HostedShard::isStopped).forEach(this::removeShard);
             List.copyOf(requestedShardIds).forEach(this::addShard);
         }
+        startup.update(now, shards.get(host.self.nodeId()), shards.values());
         sendHeartbeatIfDue(now);
 
         Runnable callback = onStopped;
@@ -418,6 +431,7 @@ public final class ShardHost {
                     new MemberReport(
                             host.self,
                             processId,
+                            !startup.isPassed(),
                             host.stopping,
                             host.loop.getDelayMillis(),
                             host.degradation.isDegraded(),

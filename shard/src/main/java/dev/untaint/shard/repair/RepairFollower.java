@@ -21,6 +21,7 @@ import dev.untaint.shard.stream.ShardContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,7 @@ public final class RepairFollower {
     private boolean awaitingLostRepairs;
 
     private boolean workStarted;
+    private boolean workExpedited;
     /** The feed may lack compensations that another shard has already made visible. */
     private boolean flagsEveryQuery;
 
@@ -140,9 +142,25 @@ public final class RepairFollower {
         return directive != null && (directive.fence() != null || directive.epoch() > loadedEpoch);
     }
 
-    /** Returns whether calls wait for the work of the activated repair. */
+    /**
+     * Returns a number that changes while a repair advances here, from its fence to the end of its sweep. In that time
+     * a new owner would serve nothing until it has the whole feed again. At other times the result is empty.
+     */
+    public OptionalLong findFeedProgress() {
+        return work != null || isHoldingCommands()
+                ? OptionalLong.of(progress + feed.getChunkCount() + feed.getDiskWriteCount())
+                : OptionalLong.empty();
+    }
+
+    /** Lifts the work share for the rest of the session, since a stop of the process waits for the repair. */
+    public void expediteWork() {
+        workExpedited = true;
+    }
+
+    /** Returns whether calls, or a stop, wait for the work of the activated repair. */
     boolean isWorkAwaited() {
         return isHoldingCommands()
+                || workExpedited
                 || (work != null && (work.compensations.hasAwaitedKeys() || work.pairer.hasAwaitedKeys()));
     }
 

@@ -93,6 +93,11 @@ public final class Recovery {
         return position < maxSnapshotPosition ? 0 : position;
     }
 
+    /** Returns whether the store still lacks records of the stream. */
+    public boolean isFetching() {
+        return position < Math.max(endPosition, maxSnapshotPosition);
+    }
+
     public long getPageCount() {
         return pageCount;
     }
@@ -193,7 +198,7 @@ public final class Recovery {
 
     private void continueAfter(long appliedPosition) {
         position = appliedPosition;
-        if (position < Math.max(endPosition, maxSnapshotPosition)) {
+        if (isFetching()) {
             requestPage(null);
         } else if (following) {
             idle = true;

@@ -2,6 +2,7 @@ package dev.untaint.shard.stream;
 
 import dev.untaint.model.lineage.StreamReceipt;
 import dev.untaint.model.record.StreamPage;
+import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.StreamMessage;
 
 /**
@@ -14,8 +15,10 @@ public final class Standby {
     private static final long POLL_MILLIS = 500;
     private static final long RESEND_MILLIS = 250;
     private static final long TAKEOVER_POLL_MILLIS = 50;
-    /** A request to prepare for a takeover is valid for this long. */
-    private static final long TAKEOVER_MILLIS = 1_000;
+    /** A request to prepare for a takeover is valid for this long: an owner can pause for a lease between two. */
+    private static final long TAKEOVER_MILLIS = Leases.MAX_EXPIRY_MILLIS;
+    /** Longer than an election. */
+    private static final long RESPONSE_TIMEOUT_MILLIS = 3_000;
     /** The lag up to which the shard accepts an offer of the stream. */
     private static final long MAX_FAILOVER_LAG_MILLIS = 1_500;
     /** The lag up to which it lets the owner release the stream. */
@@ -34,6 +37,7 @@ public final class Standby {
     private final ShardContext context;
     private final ReceiptKeeper receipts;
     private final Recovery recovery;
+    private final long startMillis;
     private long writerEpoch;
     /** The response to an earlier poll was not checked against the present receipt. */
     private long minFollowId;
@@ -57,16 +61,26 @@ public final class Standby {
         this.receipts = receipts;
         this.recovery = recovery;
         minFollowId = context.createMessageId();
+        startMillis = context.getMonotonicMillis();
     }
 
     public boolean isCurrent() {
+        return isConfirmed() && wasCurrentAtLastResponse();
+    }
+
+    private boolean wasCurrentAtLastResponse() {
         recordProgress();
         return completeMillis != NEVER && responseMillis - completeMillis <= MAX_FAILOVER_LAG_MILLIS;
     }
 
     /** Returns whether the group has recently confirmed that its log has all that the store has. */
     public boolean isConfirmed() {
-        return context.getMonotonicMillis() - responseMillis < 2 * MAX_FAILOVER_LAG_MILLIS;
+        return context.getMonotonicMillis() - responseMillis < RESPONSE_TIMEOUT_MILLIS;
+    }
+
+    /** Returns whether the group has not responded for seconds, so that it could not offer the stream either. */
+    public boolean isDisconnected() {
+        return !isConfirmed() && context.getMonotonicMillis() - startMillis >= RESPONSE_TIMEOUT_MILLIS;
     }
 
     /**
@@ -101,7 +115,8 @@ public final class Standby {
                 context.createMessageId(),
                 context.topology.getInitialDigest(),
                 receipt,
-                isCurrent(),
+                wasCurrentAtLastResponse(),
+                isDisconnected(),
                 role.preferred || takingOver,
                 takingOver ? cutOffCallerCount : 0,
                 role.ownerDomain);
@@ -125,6 +140,9 @@ public final class Standby {
         }
         writerEpoch = followed.lineage().getLastBranch().startMillis();
         awaitingResponse = false;
+        if (isDisconnected()) {
+            pollMillis = NEVER; // The group makes no offer before the next poll.
+        }
         responseMillis = context.getMonotonicMillis();
         recordProgress();
         if (completeMillis == targetMillis) {

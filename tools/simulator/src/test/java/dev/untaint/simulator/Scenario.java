@@ -46,8 +46,7 @@ final class Scenario {
 
     private static final long TIMEOUT_MILLIS = 60_000;
 
-    private final EventQueue events = new EventQueue(
-            Long.getLong("scenario.seed", 1), Boolean.getBoolean("scenario.transcript") ? System.out::println : null);
+    private final EventQueue events;
     private final Simulation simulation;
     private int releasedRecordCount;
 
@@ -90,6 +89,11 @@ final class Scenario {
     }
 
     Scenario(ClusterOptions options) {
+        this(Long.getLong("scenario.seed", 1), options);
+    }
+
+    Scenario(long seed, ClusterOptions options) {
+        events = new EventQueue(seed, Boolean.getBoolean("scenario.transcript") ? System.out::println : null);
         simulation = new Simulation(events, options);
         waitUntilServing(A);
         waitUntilServing(B);

@@ -109,7 +109,12 @@ public final class PlacementEndpoints {
                     report == null ? "down" : report.stopping() ? "stopping" : "up",
                     member.protocolVersion(),
                     listShardNames(shards, Set.of(ShardReport.Role.SERVING)),
-                    listShardNames(shards, Set.of(ShardReport.Role.STANDBY, ShardReport.Role.CATCHING_UP)));
+                    listShardNames(
+                            shards,
+                            Set.of(
+                                    ShardReport.Role.STANDBY,
+                                    ShardReport.Role.CATCHING_UP,
+                                    ShardReport.Role.DISCONNECTED)));
         }
 
         private List<String> listShardNames(List<ShardReport> shards, Set<ShardReport.Role> roles) {

@@ -1,0 +1,54 @@
+package dev.untaint.shard.host;
+
+import dev.untaint.model.placement.ShardReport;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a new process from being ready until its peers can stop, since a rolling restart stops the next one then. So
+ * each shard that they own must have a current standby. Once passed, the check stays so. It runs on the owner thread.
+ */
+final class StartupCheck {
+    /** Without a list from the coordinator for this long, only the process's own copies count. */
+    private static final long LIST_TIMEOUT_MILLIS = 8_000;
+
+    private List<Integer> missingShardIds = List.of();
+    private long listMillis;
+    private boolean hasFollowedHome;
+    private boolean passed;
+
+    StartupCheck(long nowMillis) {
+        listMillis = nowMillis;
+    }
+
+    void onMissingStandbys(List<Integer> shardIds, long nowMillis) {
+        missingShardIds = shardIds;
+        listMillis = nowMillis;
+        passed |= shardIds.isEmpty();
+    }
+
+    /** Call it at each tick, and before {@link #isPassed} decides a response. */
+    void update(long nowMillis, @Nullable HostedShard home, Collection<HostedShard> shards) {
+        if (passed) {
+            return;
+        }
+        hasFollowedHome |= home != null && home.shard.isStandby();
+        // No peer has taken the home shard, so this is the start of the service, or of its only process.
+        boolean isColdStart = home != null && !hasFollowedHome && home.shard.isServing();
+        passed = isColdStart
+                || (nowMillis - listMillis >= LIST_TIMEOUT_MILLIS
+                        && shards.stream().anyMatch(HostedShard::isReady)
+                        && shards.stream().noneMatch(hosted -> hosted.getRole() == ShardReport.Role.CATCHING_UP));
+    }
+
+    boolean isPassed() {
+        return passed;
+    }
+
+    String describeWait() {
+        return missingShardIds.isEmpty()
+                ? "the process does not know yet whether its service's shards have current standbys"
+                : "the standbys of " + missingShardIds.size() + " of the service's shards are not current yet";
+    }
+}

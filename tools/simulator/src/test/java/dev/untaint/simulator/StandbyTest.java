@@ -1,0 +1,172 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.add;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.control.health.HealthFinding;
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.model.placement.ShardReport;
+import dev.untaint.protocol.message.StreamMessage;
+import dev.untaint.simulator.cluster.LogNode;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A healthy copy serves whenever the owner cannot, and a graceful stop fails nothing. */
+class StandbyTest {
+    @Test
+    void reportsAndReplacesAStandbyThatIsCutOffFromItsLeader() {
+        var run = new AvailabilityRun(1, 3);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode standby = run.getStandby(key);
+        int leaderId = run.getLeaderId(key);
+        run.cutLink(standby.getNodeId(), leaderId, true, true);
+        run.sendCommands(6_000);
+
+        assertThat(run.getRole(standby, key)).isNotEqualTo(ShardReport.Role.STANDBY);
+        assertThat(((LogNode) run.cluster.getNode(leaderId))
+                        .getHealth()
+                        .listFindings(run.getShard(key).group()))
+                .containsExactly(new HealthFinding(HealthFinding.Kind.BROKEN_LINK, leaderId, standby.getNodeId(), 0));
+        run.sendCommands(14_000);
+
+        assertThat(run.getLeaderId(key)).isEqualTo(leaderId);
+        assertThat(run.getStandby(key)).isNotEqualTo(standby);
+        assertThat(run.getRole(run.getStandby(key), key)).isEqualTo(ShardReport.Role.STANDBY);
+    }
+
+    /** Without a third process, the leadership must move. */
+    @ParameterizedTest
+    @CsvSource({"2,true,true", "2,true,false", "2,false,true", "3,true,true", "3,true,false", "3,false,true"})
+    void failsOverBesideACutOffStandby(int processCount, boolean blocksOutgoing, boolean blocksIncoming) {
+        var run = new AvailabilityRun(1, processCount);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+        run.cutLink(run.getStandby(key).getNodeId(), run.getLeaderId(key), blocksOutgoing, blocksIncoming);
+        run.sendCommands(5_000);
+
+        owner.getProcess().crash();
+
+        run.assertTakeover(key, owner, processCount == 2 ? 8_000 : 4_000);
+    }
+
+    /** A copy of 100 s outlasts any stop, so only the readiness protects the next process. */
+    @ParameterizedTest
+    @CsvSource({"INTACT,18000", "WIPED,18000", "WIPED,1000"})
+    void failsNoCommandInARollingRestartWithSlowCopies(SimulatedStore.Recovery recovery, long downtimeMillis) {
+        var run = new AvailabilityRun(1, 3);
+        run.delayCopies(100_000);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+        ShardNode standby = run.getStandby(key);
+
+        run.stopGracefully(standby);
+        run.sendCommands(downtimeMillis);
+        long restartMillis = run.cluster.getEvents().getMillis();
+        run.restartUntilReady(standby, recovery);
+        long startupMillis = run.cluster.getEvents().getMillis() - restartMillis;
+        run.stopGracefully(owner);
+        run.sendCommands(12_000);
+
+        run.assertNoFailure();
+        assertThat(startupMillis).isLessThan(recovery == SimulatedStore.Recovery.INTACT ? 3_000 : 105_000);
+    }
+
+    @Test
+    void stopWaitsForASuccessorThatCopies() {
+        var run = new AvailabilityRun(1, 3);
+        run.delayCopies(30_000);
+        ServiceKey key = run.keys.getFirst();
+        run.stopGracefully(run.getStandby(key));
+
+        run.stopGracefully(run.getOwner(key));
+        run.sendCommands(12_000);
+
+        run.assertNoFailure();
+    }
+
+    @Test
+    void stopFinishesTheWorkOfARepairFirst() {
+        endOwnerInRepair(AvailabilityRun::stopGracefully);
+    }
+
+    @Test
+    @ExpectedFailure(message = "failed commands")
+    void standbyServesWithoutTheFeedAfterACrashInARepair() {
+        endOwnerInRepair((_, owner) -> owner.getProcess().crash());
+    }
+
+    /** The feed takes too long to reach a new owner, and a failing compensator prolongs the work of the repair. */
+    private static void endOwnerInRepair(BiConsumer<AvailabilityRun, ShardNode> endProcess) {
+        var run = new AvailabilityRun(1, 2);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+        run.scenario.runCommand(FORGER, key, add(100), new Instruction.Emit(EffectType.RESERVATION, 0));
+        run.sendCommands(1_000);
+        run.scenario.holdMessages(envelope ->
+                envelope.message() instanceof StreamMessage.FeedChunk && envelope.receiver() != owner.getNodeId());
+        run.scenario.getSimulation().getSink().setFailureProbability(1);
+        run.scenario.startRepair();
+        run.scenario.waitForCommit();
+        run.cluster
+                .getEvents()
+                .schedule(
+                        1_000_000, () -> run.scenario.getSimulation().getSink().setFailureProbability(0));
+
+        endProcess.accept(run, owner);
+        run.scenario.runFor(2_000);
+        run.sendCommands(12_000);
+
+        run.assertNoFailure();
+    }
+
+    @Test
+    void handsACorruptShardOverInsteadOfRebuildingIt() {
+        var run = new AvailabilityRun(1, 2);
+        run.delayCopies(40_000);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+
+        owner.getNewestInstance().store().corrupt();
+        run.scenario.startQuery(key, GET);
+
+        run.assertTakeover(key, owner, 2_000);
+        run.sendCommandsUntil("the shard is back home", () -> owner.equals(run.findOwner(key)), 60_000);
+        run.assertNoFailure();
+        run.scenario.assertPromisesHold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_030, 1_250, 2_000, 3_000})
+    void leavesAnOwnerThatRunsRarely(long periodMillis) {
+        var run = new AvailabilityRun(1, 3);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+
+        owner.getProcess().slowDown(periodMillis, false);
+
+        run.assertTakeover(key, owner, 10 * periodMillis);
+    }
+
+    /** As on a saturated cluster, no standby would get more CPU time than its owner. */
+    @ParameterizedTest
+    @ValueSource(longs = {10, 400, 1_030})
+    void keepsAnOwnerThatRunsRarelyIfAllAreStarved(long standbyPeriodMillis) {
+        var run = new AvailabilityRun(1, 3);
+        ShardNode owner = run.nodes.getFirst();
+        run.nodes.forEach(node -> node.getProcess().slowDown(node.equals(owner) ? 1_030 : standbyPeriodMillis, false));
+
+        run.sendCommands(30_000);
+
+        assertThat(run.cluster.getDurableState().getMoves()).isEmpty();
+    }
+}
