@@ -13,6 +13,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,10 +45,21 @@ public final class NodeMain {
                         .readClusterFile()
                 : ClusterFile.read(clusterFile);
         NodeConfig config = cluster.getNode(nodeName);
-        AutoCloseable node = startNode(clusterFile, config, () -> Applications.load(cluster.application()));
-        // Only now, so that a failed start has written its error before the JVM exits.
-        var errorStream = NonBlockingOutputStream.start(System.err, ERROR_BUFFER_BYTES);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(node, errorStream), "shutdown"));
+        CompletableFuture<Runnable> stopAction = new CompletableFuture<>();
+        // A log node's start spends the proof that its disk is current, and only a graceful stop gives it another.
+        Runnable shutdownHook = config instanceof ServiceProcessConfig
+                ? () -> stopAction.getNow(() -> {}).run()
+                : () -> stopAction.join().run();
+        Runtime.getRuntime().addShutdownHook(new Thread(shutdownHook, "shutdown"));
+        NonBlockingOutputStream errorStream;
+        try {
+            AutoCloseable node = startNode(clusterFile, config, () -> Applications.load(cluster.application()));
+            // Only now, so that a failed start has written its error before the JVM exits.
+            errorStream = NonBlockingOutputStream.start(System.err, ERROR_BUFFER_BYTES);
+            stopAction.complete(() -> shutDown(node, errorStream));
+        } finally {
+            stopAction.complete(() -> {});
+        }
         System.setErr(new PrintStream(errorStream, true, System.err.charset()));
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> handleUncaughtError(thread, error, errorStream));
         HostNameRefresher.start(clusterFile);

@@ -2,6 +2,7 @@ package dev.untaint.replication;
 
 import java.lang.reflect.Field;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -17,8 +18,10 @@ import org.apache.ratis.util.TimeDuration;
  * <p>Ratis reads the timeout anew for each wait, but has no setter. So this class writes the fields that hold it.
  */
 final class ElectionTimeout {
-    /** An election that waits longer would count as stalled: see {@link ElectionStallDetector}. */
-    private static final long MAX_EXTENSION_MILLIS = 1_600;
+    /** One stall of a disk extends the timeout to at most this. Each vote that starts after that may double it. */
+    private static final long MAX_INITIAL_TIMEOUT_MILLIS = 4_000;
+
+    private static final long MAX_TIMEOUT_MILLIS = 64_000;
 
     /** The voter may fsync a new term and then its vote, and each varies. */
     private static final int VOTE_DURATION_FACTOR = 2;
@@ -27,24 +30,42 @@ final class ElectionTimeout {
 
     private final RaftProperties settings;
     private final DivisionProperties properties;
+    private final LongSupplier nanoClock;
+    private long lastExtensionNanos;
     private long minExtensionMillis;
     private volatile long maxExtensionMillis;
     private boolean wasLeader;
 
     /** Ratis takes the timeout of its first election from {@code settings}, and later ones from {@code properties}. */
     ElectionTimeout(RaftProperties settings, DivisionProperties properties) {
+        this(settings, properties, System::nanoTime);
+    }
+
+    ElectionTimeout(RaftProperties settings, DivisionProperties properties, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        lastExtensionNanos = nanoClock.getAsLong();
         this.settings = settings;
         this.properties = properties;
     }
 
-    /** Records how long a vote took, as its candidate or its voter saw it. */
-    synchronized void recordVote(long durationNanos) {
+    /** Records how long a vote took, as its candidate or its voter saw it. Returns the timeout in milliseconds. */
+    synchronized long recordVote(long durationNanos) {
+        long nowNanos = nanoClock.getAsLong();
+        long limitMillis = nowNanos - lastExtensionNanos < durationNanos
+                ? MAX_INITIAL_TIMEOUT_MILLIS
+                : Math.clamp(2 * getTimeoutMillis(), MAX_INITIAL_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
         long requiredMillis = VOTE_DURATION_FACTOR * TimeUnit.NANOSECONDS.toMillis(durationNanos);
-        long millis = Math.min(requiredMillis - RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS, MAX_EXTENSION_MILLIS);
+        long millis = Math.min(requiredMillis, limitMillis) - RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS;
         if (millis > minExtensionMillis) {
             extendMaximum(Math.max(millis, maxExtensionMillis));
             extendMinimum(millis);
+            lastExtensionNanos = nowNanos;
         }
+        return getTimeoutMillis();
+    }
+
+    private long getTimeoutMillis() {
+        return RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS + minExtensionMillis;
     }
 
     /** Call it periodically. A leader that is not ready may still be storing its term, so it lowers no bound. */

@@ -12,8 +12,10 @@ final class PreVoteDelay {
     /** A vote takes one fsync and the leader's lineage takes two. The factor allows for a disk half as fast. */
     private static final int VOTE_DURATION_FACTOR = 4;
 
+    /** The bound of the delay, unless slow votes have extended the election timeout. */
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private long maxDelayNanos = MAX_DELAY_NANOS;
     private int votedReplica;
     private long voteEndNanos;
     private long delayNanos;
@@ -23,7 +25,12 @@ final class PreVoteDelay {
     synchronized void recordGrantedVote(int candidate, long startNanos, long endNanos) {
         votedReplica = candidate;
         voteEndNanos = endNanos;
-        delayNanos = Math.min(VOTE_DURATION_FACTOR * (endNanos - startNanos), MAX_DELAY_NANOS);
+        delayNanos = Math.min(VOTE_DURATION_FACTOR * (endNanos - startNanos), maxDelayNanos);
+    }
+
+    /** The timeout covers two votes, so the delay may last for two timeouts. */
+    synchronized void setElectionTimeout(long timeoutMillis) {
+        maxDelayNanos = Math.max(MAX_DELAY_NANOS, TimeUnit.MILLISECONDS.toNanos(2 * timeoutMillis));
     }
 
     synchronized void recordLeaderRequest() {

@@ -74,6 +74,12 @@ public interface RaftReplica extends ReplicatedLog, ReplicaControl, AutoCloseabl
     /** Returns whether the state machine has applied all terms before the leader's, and is not suspended. */
     boolean isServing();
 
+    /**
+     * Returns whether this replica has recently applied all that the leader had committed, so that another replica can
+     * stop without delaying commits.
+     */
+    boolean isInSync();
+
     /** Returns why the three replicas may have lost a committed entry, and so elect no leader; else an empty string. */
     String getLossEvidence();
 

@@ -2,6 +2,8 @@ package dev.untaint.replication;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -52,6 +54,7 @@ final class RatisSession implements Closeable {
     private final FirstElectionDelay electionDelay;
     private final ElectionTimeout electionTimeout;
     private final PreVoteDelay preVoteDelay = new PreVoteDelay();
+    private final FollowerLag lag = new FollowerLag();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final CountDownLatch closeSignal = new CountDownLatch(1);
     /** Held from the arrival of an append request until its entries are fsynced, even if its connection is gone. */
@@ -152,6 +155,11 @@ final class RatisSession implements Closeable {
         return isTermOfLeader(driver.getAppliedEntry().getTerm()) && !driver.isSuspended();
     }
 
+    /** See {@link RaftReplica#isInSync}. */
+    boolean isInSync() {
+        return lag.isInSync(driver.getAppliedIndex(), System.nanoTime());
+    }
+
     private boolean isTermOfLeader(long term) {
         return getLeaderReplica() >= 0 && term == getInfo().getCurrentTerm();
     }
@@ -184,6 +192,10 @@ final class RatisSession implements Closeable {
     /** Raises the bounds in the lineage by what Ratis has learned since the last call. Only the supervisor calls it. */
     void recordProgress() throws IOException {
         TermIndex committed = driver.getAppliedEntry();
+        if (getInfo().isLeader() && isTermOfLeader(committed.getTerm())) {
+            long nowNanos = System.nanoTime();
+            lag.recordRequest(committed.getIndex(), nowNanos, committed.getIndex(), nowNanos);
+        }
         long[] raisedIndexes = {-1, -1, -1};
         for (CommitInfoProto commit : division.getCommitInfos()) {
             int replica = RatisTransport.toReplica(
@@ -212,7 +224,19 @@ final class RatisSession implements Closeable {
             throw new IOException("the Ratis server has stopped after an error");
         }
         electionTimeout.setRole(getInfo().isLeader(), getInfo().isLeaderReady());
-        elections.checkProgress(getInfo().isCandidate(), System.nanoTime());
+    }
+
+    /** Throws if this replica is a candidate whose election has ended with an error. Only the supervisor calls it. */
+    void checkElection() throws IOException {
+        elections.checkProgress(getInfo().isCandidate() && !hasElectionThread(), System.nanoTime());
+    }
+
+    /** That thread sends no request while it fsyncs its own vote or waits for others, which may take long. */
+    private boolean hasElectionThread() {
+        ThreadGroup group = division.getThreadGroup();
+        Thread[] threads = new Thread[2 * group.activeCount() + 1];
+        return Arrays.stream(threads, 0, group.enumerate(threads))
+                .anyMatch(thread -> thread.getName().matches(".*-LeaderElection[0-9]+"));
     }
 
     void handleRequestVote(PeerConnection connection) throws IOException {
@@ -221,6 +245,12 @@ final class RatisSession implements Closeable {
         if (isCopyingToSpare()) {
             throw new IOException("this replica is a spare that has not caught up");
         }
+        RequestVoteReplyProto reply = callWithProgress("vote", () -> decideVote(request), connection);
+        connection.beginReply();
+        connection.writeMessage(reply);
+    }
+
+    private RequestVoteReplyProto decideVote(RequestVoteRequestProto request) throws IOException {
         int candidate = RatisTransport.toReplica(
                 RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
         long startNanos = System.nanoTime();
@@ -233,15 +263,17 @@ final class RatisSession implements Closeable {
         RequestVoteReplyProto reply =
                 server.requestVote(request).toBuilder().clearLastEntry().build();
         if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
-            preVoteDelay.recordGrantedVote(candidate, startNanos, System.nanoTime());
             recordVote(System.nanoTime() - startNanos);
+            preVoteDelay.recordGrantedVote(candidate, startNanos, System.nanoTime());
         }
-        connection.beginReply();
-        connection.writeMessage(reply);
+        return reply;
     }
 
+    /** A vote that ends after its election has a winner extends nothing. */
     private void recordVote(long durationNanos) {
-        electionTimeout.recordVote(durationNanos);
+        if (getLeaderReplica() < 0 || (getInfo().isLeader() && !getInfo().isLeaderReady())) {
+            preVoteDelay.setElectionTimeout(electionTimeout.recordVote(durationNanos));
+        }
     }
 
     /** An accepted loss lowers the lineage's bound, since the most complete replica may then need this one's vote. */
@@ -296,27 +328,41 @@ final class RatisSession implements Closeable {
     void handleFollowLeader(PeerConnection connection) throws IOException {
         PeerStatus leader = PeerStatus.readFrom(connection);
         LineageGuard lineage = context.lineage();
-        FutureTask<Boolean> update = new FutureTask<>(() -> {
+        Callable<Boolean> update = () -> {
             lineage.handleLeader(leader, lineage.createStatus(this::getStatus));
             return true;
-        });
-        Thread thread = context.options().newThreadBuilder("lineage").start(update);
+        };
         preVoteDelay.beginLineageUpdate();
         try {
-            awaitReply(update, connection);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw IOUtils.toInterruptedIOException("interrupted while storing the leader's lineage", e);
+            var _ = callWithProgress("lineage", update, connection);
         } finally {
             preVoteDelay.endLineageUpdate();
-            // The limit on inbound connections then also bounds these threads if the disk hangs.
-            Threads.joinThread(thread);
         }
         connection.beginReply();
     }
 
+    /** Runs {@code task}, which may fsync, on a new thread, so that the peer's read does not time out meanwhile. */
+    private <T> T callWithProgress(String threadName, Callable<T> task, PeerConnection connection) throws IOException {
+        FutureTask<T> result = new FutureTask<>(task);
+        Thread thread = context.options().newThreadBuilder(threadName).start(result);
+        try {
+            return awaitReply(result, connection);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw IOUtils.toInterruptedIOException("interrupted while waiting for the thread " + threadName, e);
+        } finally {
+            // The limit on inbound connections then also bounds these threads if the disk hangs.
+            Threads.joinThread(thread);
+        }
+    }
+
     void handleAppendEntries(PeerConnection connection) throws IOException {
+        long arrivalNanos = System.nanoTime();
         AppendEntriesRequestProto request = connection.readMessage(AppendEntriesRequestProto.parser());
+        // Until its own first entry is committed, a leader's commit index may be far too low.
+        if (request.getLeaderTerm() == driver.getAppliedEntry().getTerm()) {
+            lag.recordRequest(request.getLeaderCommit(), arrivalNanos, driver.getAppliedIndex(), System.nanoTime());
+        }
         electionDelay.recordLeaderRequest();
         preVoteDelay.recordLeaderRequest();
         electionTimeout.recordLeader();

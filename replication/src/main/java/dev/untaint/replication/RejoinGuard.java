@@ -3,6 +3,7 @@ package dev.untaint.replication;
 import dev.untaint.model.lineage.LossAcceptance;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +38,10 @@ final class RejoinGuard {
     private final Map<Integer, PeerStatus> statuses = new HashMap<>();
     private final StopWitness witness;
     private final Set<Integer> redeemedReplicas = new HashSet<>();
-    private StopWitness.@Nullable StopRecord witnessedStop;
+    private volatile StopWitness.@Nullable StopRecord witnessedStop;
+    /** Once it is set, no token is redeemed, since that would discard the new one. Guarded by this. */
+    private boolean isStopping;
+
     private boolean hasLostEntries;
     private long minTerm;
     private volatile @Nullable TermIndex voteFloor;
@@ -94,8 +98,36 @@ final class RejoinGuard {
         return received;
     }
 
-    private void redeemStopToken(int replica) throws IOException {
+    /**
+     * Gives a peer the token of a graceful stop, from {@code firstReplica} on. Returns null if none responds, or if
+     * this run has no proof of its disk to pass on, which leaves an earlier token valid.
+     */
+    synchronized StopWitness.@Nullable Deposit beginStop(int firstReplica) {
+        isStopping = true;
+        // With both tokens discarded, the supervisor may be about to set the vote floor.
+        boolean mayHaveProof = witnessedStop != null || redeemedReplicas.size() == ReplicaOptions.REPLICA_COUNT - 1;
+        return mayHaveProof ? witness.depositToken(firstReplica) : null;
+    }
+
+    /** Records the bounds for the next start. The supervisor has ended, and the files end at {@code lastEntry}. */
+    void finishStop(StopWitness.Deposit deposit, TermIndex lastEntry) {
+        TermIndex floor = voteFloor;
+        StopWitness.StopRecord previous = witnessedStop;
+        if (floor != null) {
+            witness.writeRecord(new StopWitness.StopRecord(
+                    deposit, minTerm, lastEntry, Collections.max(List.of(floor, lastEntry))));
+        } else if (previous != null && !hasLostEntries) {
+            // This run has neither voted nor acknowledged an entry.
+            witness.writeRecord(
+                    new StopWitness.StopRecord(deposit, previous.term(), previous.lastEntry(), previous.voteFloor()));
+        }
+    }
+
+    private synchronized void redeemStopToken(int replica) throws IOException {
         if (!redeemedReplicas.contains(replica)) {
+            if (isStopping) {
+                throw new IOException("this replica is stopping");
+            }
             StopWitness.StopRecord stop = witness.redeemToken(replica);
             witnessedStop = stop == null ? witnessedStop : stop;
             redeemedReplicas.add(replica);
@@ -115,7 +147,7 @@ final class RejoinGuard {
                 && !own.hasDivergedFrom(peer)
                 && getAcceptance(own).equals(getAcceptance(peer))) {
             raiseMinTerm(stop.term());
-            voteFloor = stop.lastEntry();
+            voteFloor = stop.voteFloor();
             if (peer.hasBeenCurrent()) {
                 markCurrent();
             }

@@ -184,6 +184,12 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
+    public boolean isInSync() {
+        RatisSession current = session;
+        return current != null && current.isInSync();
+    }
+
+    @Override
     public String getLossEvidence() {
         return lineage.getLossEvidence();
     }
@@ -271,15 +277,15 @@ final class ReplicaSupervisor implements RaftReplica {
 
     @Override
     public void close() {
-        StopWitness.Deposit deposit =
-                session == null ? null : guard.getWitness().depositToken(Math.max(0, getLeaderReplica()));
+        StopWitness.Deposit deposit = guard.beginStop(Math.max(0, getLeaderReplica()));
         // In this order, the replica acknowledges no entry after expectedLastEntry.
         context.network().close();
         closeSignal.countDown();
         Threads.joinThread(thread);
         fetcher.cancelFetch();
-        if (deposit != null && guard.isAtVoteFloor(expectedLastEntry) && !lineage.isObsolete()) {
-            guard.getWitness().writeRecord(new StopWitness.StopRecord(deposit, guard.getMinTerm(), expectedLastEntry));
+        if (deposit != null && !lineage.isObsolete()) {
+            PeerStatus stored = storedStatus;
+            guard.finishStop(deposit, stored == null ? expectedLastEntry : stored.lastEntry());
         }
         stopReason = "closed";
         IOUtils.cleanup(LOG, directoryLock);
@@ -335,6 +341,7 @@ final class ReplicaSupervisor implements RaftReplica {
         FileUtils.deleteFully(workingDirectory);
         quarantine.deleteIfLargerThan(freeBytes.getAsLong() - START_FREE_BYTES, context.network());
         checkFreeSpace(START_FREE_BYTES);
+        guard.getWitness().allocateRecord();
         if (!guard.hasVoteFloor()) {
             // Before the slow steps, so that a peer that fails meanwhile does not block this start.
             guard.queryPeers(getStatus());
@@ -405,6 +412,7 @@ final class ReplicaSupervisor implements RaftReplica {
                 checkFreeSpace(MIN_FREE_BYTES);
                 failures.checkReports();
                 started.checkHealth();
+                started.checkElection();
                 context.network().closeBlockedConnections();
                 if (started.isCaughtUp()) {
                     quarantine.deleteIfReplaced(context.network());

@@ -2,10 +2,10 @@ package dev.untaint.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.faults.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.DivisionProperties;
@@ -21,7 +21,7 @@ class ElectionTimeoutTest {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"5, 420", "600, 1200", "9000, 2020"})
+    @CsvSource({"5, 420", "600, 1200", "9000, 4000"})
     void slowVoteExtendsTheTimeoutUntilThereIsALeader(long voteMillis, int expectedMinMillis) throws IOException {
         RaftProperties settings = createSettings();
         DivisionProperties properties = createDivisionProperties(settings);
@@ -56,7 +56,6 @@ class ElectionTimeoutTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the timeout after a vote of 3 s")
     void timeoutCoversAVoteOfThreeSeconds() throws IOException {
         RaftProperties settings = createSettings();
         DivisionProperties properties = createDivisionProperties(settings);
@@ -66,6 +65,20 @@ class ElectionTimeoutTest {
         assertThat(properties.minRpcTimeoutMs())
                 .as("the timeout after a vote of 3 s")
                 .isGreaterThan(3_000);
+    }
+
+    @Test
+    void onlyAVoteThatStartsAfterAnExtensionDoublesTheTimeout() throws IOException {
+        RaftProperties settings = createSettings();
+        var nowNanos = new AtomicLong();
+        var timeout = new ElectionTimeout(settings, createDivisionProperties(settings), nowNanos::get);
+        long voteNanos = TimeUnit.SECONDS.toNanos(40);
+
+        for (long expectedMillis : new long[] {4_000, 8_000, 16_000, 32_000, 64_000, 64_000}) {
+            nowNanos.addAndGet(voteNanos);
+            assertThat(timeout.recordVote(voteNanos)).isEqualTo(expectedMillis);
+            assertThat(timeout.recordVote(voteNanos)).isEqualTo(expectedMillis);
+        }
     }
 
     private RaftProperties createSettings() {

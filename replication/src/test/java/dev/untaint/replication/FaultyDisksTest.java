@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,6 +131,34 @@ class FaultyDisksTest {
             TestReplica leader = group.awaitLeader();
             leader.setIsolated(true);
             group.commitCommands(1);
+            leader.setIsolated(false);
+            group.assertConverges();
+        }
+    }
+
+    /** A vote outlasts the timeout of a reply, and the period after which an idle candidate counts as stalled. */
+    @Test
+    void votesOfOverThreeSecondsElectALeader() throws IOException {
+        try (TestGroup group = new TestGroup(directory, TestGroup.SMALL_THRESHOLD_BYTES)) {
+            group.assertConverges();
+            TestReplica leader = group.awaitLeader();
+            for (TestReplica replica : group.getOthers(leader)) {
+                disks.get(replica.getIndex()).scheduleFault(Fault.ERROR, 0, (operation, name) -> {
+                    if (operation == FileOperation.SYNC && name.equals("raft-meta.tmp")) {
+                        new CompletableFuture<Boolean>()
+                                .completeOnTimeout(true, 3_200, TimeUnit.MILLISECONDS)
+                                .join();
+                    }
+                    return false;
+                });
+            }
+            leader.setIsolated(true);
+
+            await().atMost(Duration.ofSeconds(90))
+                    .until(() -> group.findLeader().isPresent());
+
+            disks.forEach(FaultyDisk::cancelFault);
+            assertThat(group.getReplicas()).allMatch(replica -> replica.getFactoryCallCount() == 1);
             leader.setIsolated(false);
             group.assertConverges();
         }

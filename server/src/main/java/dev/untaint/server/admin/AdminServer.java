@@ -179,7 +179,7 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private void checkReady(Context context) {
-        String error = replicas.getError();
+        String error = replicas.getReadinessError();
         if (!error.isEmpty()) {
             throw ApiException.createUnavailable(error);
         }

@@ -447,7 +447,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     /** Blocks until the owner thread has filled the page. */
     public MetricsPage createMetricsPage() {
-        MetricsPage page = new MetricsPage(getError().isEmpty());
+        MetricsPage page = new MetricsPage(getReadinessError().isEmpty());
         host.getCertificates().findExpiry().ifPresent(page::addCertificateExpiry);
         page.addGauge("log_stopped", losses.getEvidence().isEmpty() ? 0 : 1);
         page.addGauge("history_bytes", (double) getHistoryBytes());
@@ -468,6 +468,18 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     /** Returns why this node is not a working member of its groups, or an empty string. */
     public String getError() {
         return host.getCertificates().findError().orElseGet(this::getReplicaError);
+    }
+
+    /** Returns {@link #getError}, or else why no peer of this node should stop now, or an empty string. */
+    public String getReadinessError() {
+        String error = getError();
+        return !error.isEmpty()
+                ? error
+                : replicas.stream()
+                        .filter(replica -> !replica.log.isInSync())
+                        .map(replica -> "catching up with the leader of " + replica.name)
+                        .findFirst()
+                        .orElse("");
     }
 
     /** See {@link LogGroup#isAwaitingCheck}. */
