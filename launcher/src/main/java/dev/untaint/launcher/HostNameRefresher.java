@@ -55,7 +55,9 @@ final class HostNameRefresher {
         try {
             while (true) {
                 try {
-                    runRound(listHosts(ClusterFile.read(clusterFile)));
+                    Set<String> hosts = listHosts(ClusterFile.read(clusterFile));
+                    ClusterResolverProvider.setHosts(hosts);
+                    runRound(hosts);
                 } catch (InvalidConfigException e) {
                     LOG.debug("Cannot list the hosts of {}", clusterFile, e);
                 }
