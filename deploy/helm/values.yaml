@@ -37,5 +37,6 @@ backup:
   javaOptions: -XX:MaxRAMPercentage=60
   resources: {requests: {cpu: 250m, memory: 1Gi}, limits: {memory: 1Gi}}
 
-# Only deploy/create-secrets changes this.
+# Only deploy/create-secrets changes these.
 secretsDirectory: /etc/untaint/secrets
+listSecrets: false

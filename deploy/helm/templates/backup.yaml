@@ -24,5 +24,5 @@ spec:
           {{- end }}
       volumes:
         - {name: data, emptyDir: {}}
-        {{- include "untaint.volumes" (dict "root" . "paths" (list "admin.token")) | nindent 8 }}
+        {{- include "untaint.volumes" (dict "root" . "secrets" (include "untaint.backupSecrets" . | fromJson)) | nindent 8 }}
 {{- end }}

@@ -10,6 +10,18 @@
     {{- if $node.added }}{{ $addedNames = append $addedNames $name }}{{ end -}}
   {{- end -}}
 {{- end -}}
+{{- $clusterFile := toJson (dict
+      "format_version" 1
+      "cluster_id" (required "clusterId must be set" .Values.clusterId)
+      "application" (required "application must be set" .Values.application)
+      "application_settings" .Values.applicationSettings
+      "settings" (merge (dict "tls_enabled" true "bind_host" "0.0.0.0") .Values.settings)
+      "admin_token_file" (printf "%s/admin.token" .Values.secretsDirectory)
+      "nodes" $nodes
+      "added_nodes" $addedNames) -}}
+{{- if gt (len $clusterFile) 1040000 -}}
+  {{- fail (printf "the cluster file must have at most 1040000 bytes to fit a ConfigMap, got %d for %d nodes" (len $clusterFile) (len $nodes)) -}}
+{{- end -}}
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -20,12 +32,4 @@ data:
     log-{{ . }}
     {{- end }}
   cluster.json: |
-    {{ toJson (dict
-         "format_version" 1
-         "cluster_id" (required "clusterId must be set" .Values.clusterId)
-         "application" (required "application must be set" .Values.application)
-         "application_settings" .Values.applicationSettings
-         "settings" (merge (dict "tls_enabled" true "bind_host" "0.0.0.0") .Values.settings)
-         "admin_token_file" (printf "%s/admin.token" .Values.secretsDirectory)
-         "nodes" $nodes
-         "added_nodes" $addedNames) }}
+    {{ $clusterFile }}

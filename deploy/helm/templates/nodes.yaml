@@ -13,8 +13,6 @@ spec:
 {{- $container := include "untaint.container" (dict "root" $ "values" $values) }}
 {{- $labels := toJson (dict "app.kubernetes.io/name" "untaint" "app.kubernetes.io/instance" $.Release.Name
       "app.kubernetes.io/component" $set.objectName) }}
-{{- $paths := list (ternary "admin.token" "tls/cause.key" $isLog) }}
-{{- range $index, $_ := $set.nodes }}{{ $paths = append $paths (printf "tls/nodes/%s-%d.pem" $set.name $index) }}{{ end }}
 ---
 apiVersion: v1
 kind: Service
@@ -75,7 +73,7 @@ spec:
             httpGet: {scheme: HTTPS, port: https, path: /health/ready}
             periodSeconds: 2
       volumes:
-        {{- include "untaint.volumes" (dict "root" $ "paths" $paths) | nindent 8 }}
+        {{- include "untaint.volumes" (dict "root" $ "secrets" $set.secrets) | nindent 8 }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
