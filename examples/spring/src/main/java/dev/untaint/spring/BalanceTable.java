@@ -28,7 +28,8 @@ record BalanceTable(AdminClient admin, Connection database) {
             JsonNode page = admin.readChanges("ledger", lockCursor());
             for (JsonNode change : page.path("items")) {
                 applyChange(
-                        change.path("key").asString(), change.path("fields").path(LedgerApplication.BALANCE.name()));
+                        escapeKey(change.path("key").asString()),
+                        change.path("fields").path(LedgerApplication.BALANCE.name()));
             }
             executeUpdate(
                     "UPDATE feed_cursors SET next_cursor = ? WHERE service = 'ledger'",
@@ -36,6 +37,11 @@ record BalanceTable(AdminClient admin, Connection database) {
             database.commit();
             Thread.sleep(page.path("has_more").asBoolean() ? Duration.ZERO : POLL_INTERVAL);
         }
+    }
+
+    /** A key may have U+0000, which PostgreSQL's text cannot hold. Distinct keys stay distinct. */
+    static String escapeKey(String key) {
+        return key.replace("\\", "\\\\").replace("\0", "\\0");
     }
 
     private void applyChange(String sellerId, JsonNode balance) throws SQLException {
