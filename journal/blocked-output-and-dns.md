@@ -10,4 +10,5 @@ A crash loses what is in it. The JVM's own warnings, standard output, and the li
 HTTP client that forwards admin calls. The JDK's `sun.net.inetaddr.stale.ttl` does, and was chosen. It covers only names that were resolved once, and a failover connects to new peers,
 so a thread resolves all hosts of the cluster file. That test gives all nodes one name, and would not show the difference.
 
-Left: the names of joined processes are in no file, so they are resolved only at the first connection. A resolver that hangs, instead of failing, blocked one connection attempt per name every 30 s, [until a later fix](bugs/dns-outage-fails-admin-calls.md).
+Left: the names of joined processes are in no file, so they are resolved only at the first connection.
+A resolver that hangs, instead of failing, blocked one connection attempt per name every 30 s, [until a later fix](bugs/dns-outage-fails-admin-calls.md).

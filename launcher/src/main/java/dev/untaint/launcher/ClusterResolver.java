@@ -12,7 +12,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,8 +26,7 @@ final class ClusterResolver implements InetAddressResolver {
     private static final int MAX_THREAD_COUNT = 16;
 
     private final InetAddressResolver delegate;
-    private final Predicate<String> isClusterHost;
-    private final Map<String, List<InetAddress>> addressesByHost = new ConcurrentHashMap<>();
+    private final Map<String, List<InetAddress>> addressesByHost;
     private final Map<String, Future<List<InetAddress>>> refreshesByHost = new ConcurrentHashMap<>();
 
     /** Its queue has at most one task per host. A lookup blocks in native code, so it needs a platform thread. */
@@ -40,21 +38,19 @@ final class ClusterResolver implements InetAddressResolver {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name("host-name-lookup").factory());
 
-    ClusterResolver(InetAddressResolver delegate, Predicate<String> isClusterHost) {
+    /** The caller adds and removes the cluster's hosts in the concurrent map {@code addressesByHost}. */
+    ClusterResolver(InetAddressResolver delegate, Map<String, List<InetAddress>> addressesByHost) {
         this.delegate = delegate;
-        this.isClusterHost = isClusterHost;
+        this.addressesByHost = addressesByHost;
         executor.allowCoreThreadTimeOut(true);
     }
 
     /** A JVM passes the same {@code policy} in each call. */
     @Override
     public Stream<InetAddress> lookupByName(String host, LookupPolicy policy) throws UnknownHostException {
-        if (!isClusterHost.test(host)) {
-            return delegate.lookupByName(host, policy);
-        }
         List<InetAddress> knownAddresses = addressesByHost.get(host);
         if (knownAddresses == null) {
-            return resolveHost(host, policy).stream();
+            return delegate.lookupByName(host, policy);
         }
         Future<List<InetAddress>> refresh = refreshesByHost.compute(
                 host,
@@ -79,7 +75,7 @@ final class ClusterResolver implements InetAddressResolver {
     private List<InetAddress> resolveHost(String host, LookupPolicy policy) throws UnknownHostException {
         List<InetAddress> addresses = delegate.lookupByName(host, policy).toList();
         if (!addresses.isEmpty()) {
-            addressesByHost.put(host, addresses);
+            addressesByHost.replace(host, addresses);
         }
         return addresses;
     }

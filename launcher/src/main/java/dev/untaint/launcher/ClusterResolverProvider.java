@@ -1,16 +1,31 @@
 package dev.untaint.launcher;
 
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.net.spi.InetAddressResolver;
 import java.net.spi.InetAddressResolverProvider;
+import java.util.List;
+import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Installs the {@link ClusterResolver} in the JVM, which finds this class as a service at its first lookup. */
 public final class ClusterResolverProvider extends InetAddressResolverProvider {
-    private static volatile Set<String> clusterHosts = Set.of();
+    private static final Map<String, List<InetAddress>> ADDRESSES_BY_HOST = new ConcurrentHashMap<>();
 
-    static void setHosts(Set<String> hosts) {
-        clusterHosts = Set.copyOf(hosts);
+    /** Resolves a host of the cluster, which the JVM may have cached before, and returns whether it has an address. */
+    static boolean addHost(String host) {
+        try {
+            ADDRESSES_BY_HOST.putIfAbsent(host, List.of(InetAddress.getAllByName(host)));
+            return true;
+        } catch (UnknownHostException _) {
+            return false;
+        }
+    }
+
+    static void retainHosts(Set<String> hosts) {
+        ADDRESSES_BY_HOST.keySet().retainAll(hosts);
     }
 
     /** The JVM uses only the first provider, so this one delegates to the application's, if there is one. */
@@ -21,7 +36,7 @@ public final class ClusterResolverProvider extends InetAddressResolverProvider {
                 .findFirst()
                 .map(provider -> provider.get().get(configuration))
                 .orElseGet(configuration::builtinResolver);
-        return new ClusterResolver(delegate, host -> clusterHosts.contains(host));
+        return new ClusterResolver(delegate, ADDRESSES_BY_HOST);
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.untaint.launcher;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,7 +35,7 @@ final class HostNameRefresher {
     }
 
     static void start(Path clusterFile) {
-        var refresher = new HostNameRefresher(host -> !new InetSocketAddress(host, 0).isUnresolved());
+        var refresher = new HostNameRefresher(ClusterResolverProvider::addHost);
         Thread.ofPlatform().daemon().name("host-name-refresher").start(() -> refresher.runRounds(clusterFile));
     }
 
@@ -56,7 +55,7 @@ final class HostNameRefresher {
             while (true) {
                 try {
                     Set<String> hosts = listHosts(ClusterFile.read(clusterFile));
-                    ClusterResolverProvider.setHosts(hosts);
+                    ClusterResolverProvider.retainHosts(hosts);
                     runRound(hosts);
                 } catch (InvalidConfigException e) {
                     LOG.debug("Cannot list the hosts of {}", clusterFile, e);

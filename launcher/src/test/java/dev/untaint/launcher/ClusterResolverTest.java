@@ -7,8 +7,11 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.net.spi.InetAddressResolver;
 import java.net.spi.InetAddressResolverProvider;
+import java.util.List;
+import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,17 +20,17 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class ClusterResolverTest {
     private final FakeResolver dns = new FakeResolver();
-    private final ClusterResolver resolver = new ClusterResolver(dns, "node"::equals);
+    private final ClusterResolver resolver = new ClusterResolver(
+            dns, new ConcurrentHashMap<>(Map.of("node", List.of(InetAddress.ofLiteral("127.0.0.2")))));
 
     @Test
     void hostOfTheClusterKeepsItsAddressWhileALookupHangs() throws UnknownHostException {
-        assertThat(resolveHost("node")).isEqualTo("127.0.0.2");
         var lateResponse = new CompletableFuture<String>();
         dns.response = lateResponse;
 
         assertThat(resolveHost("node")).isEqualTo("127.0.0.2");
         assertThat(resolveHost("node")).isEqualTo("127.0.0.2");
-        assertThat(dns.lookupCount).hasValueLessThanOrEqualTo(2);
+        assertThat(dns.lookupCount).hasValueLessThanOrEqualTo(1);
 
         lateResponse.complete("127.0.0.3");
         while (!resolveHost("node").equals("127.0.0.3")) {

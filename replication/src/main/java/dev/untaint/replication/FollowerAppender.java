@@ -187,6 +187,7 @@ final class FollowerAppender extends LogAppenderBase {
     private AppendEntriesReplyProto sendEntries(
             PeerConnection peer, @Nullable TermIndex previous, List<LogEntryProto> entries) throws IOException {
         FollowerInfo follower = getFollower();
+        long commitIndex = getRaftLog().getLastCommittedIndex();
         AppendEntriesRequestProto request =
                 getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement());
         if (!isRunning()) {
@@ -203,6 +204,8 @@ final class FollowerAppender extends LogAppenderBase {
         follower.updateLastRpcSendTime(entries.isEmpty());
         peer.beginRequest(PeerConnection.RequestType.APPEND_ENTRIES);
         peer.writeMessage(request);
+        // The request's own commit index ends with its entries, so it does not show how far the follower lags.
+        peer.getOutput().writeLong(commitIndex);
         peer.awaitReply(follower::updateLastRpcResponseTime);
         follower.updateLastRpcResponseTime();
         return peer.readMessage(AppendEntriesReplyProto.parser());

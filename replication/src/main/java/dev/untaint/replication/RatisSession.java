@@ -359,9 +359,10 @@ final class RatisSession implements Closeable {
     void handleAppendEntries(PeerConnection connection) throws IOException {
         long arrivalNanos = System.nanoTime();
         AppendEntriesRequestProto request = connection.readMessage(AppendEntriesRequestProto.parser());
+        long commitIndex = connection.getInput().readLong();
         // Until its own first entry is committed, a leader's commit index may be far too low.
         if (request.getLeaderTerm() == driver.getAppliedEntry().getTerm()) {
-            lag.recordRequest(request.getLeaderCommit(), arrivalNanos, driver.getAppliedIndex(), System.nanoTime());
+            lag.recordRequest(commitIndex, arrivalNanos, driver.getAppliedIndex(), System.nanoTime());
         }
         electionDelay.recordLeaderRequest();
         preVoteDelay.recordLeaderRequest();

@@ -165,6 +165,39 @@ class FaultyDisksTest {
     }
 
     @Test
+    void followerThatHasAppliedOnlyItsFirstRequestsIsNotInSync() throws IOException {
+        try (TestGroup group = new TestGroup(directory, ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES)) {
+            group.assertConverges();
+            TestReplica leader = group.awaitLeader();
+            TestReplica follower = group.getOthers(leader).getFirst();
+            int idCount = follower.getIds().size();
+            follower.stop();
+            for (int count = 0; count < 16; count++) {
+                group.propose(leader, leader.getLeaderTerm(), 1 << 20);
+                group.commitCommands(1);
+            }
+            CompletableFuture<Void> release = new CompletableFuture<>();
+            disks.get(follower.getIndex()).scheduleFault(Fault.ERROR, 0, (operation, name) -> {
+                if (name.startsWith("log_inprogress_") && follower.getIds().size() > idCount + 4) {
+                    release.join();
+                }
+                return false;
+            });
+            try {
+                group.start(follower);
+                TestGroup.waitUntil("the first entries", () -> follower.getIds().size() > idCount + 4);
+
+                assertThat(follower.getLog().isInSync()
+                                && follower.getIds().size() < leader.getIds().size())
+                        .isFalse();
+            } finally {
+                release.complete(null);
+            }
+            TestGroup.waitUntil("the sync", () -> follower.getLog().isInSync());
+        }
+    }
+
+    @Test
     void failureToOpenACheckpointIsRetried() throws IOException {
         try (TestGroup group = startGroupWithCheckpoints()) {
             TestReplica replica = group.getReplicas().getFirst();
