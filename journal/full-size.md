@@ -66,6 +66,13 @@ These were written before any machine was borrowed. One machine cannot answer th
 2. Which machines finish last in each phase, and are they computing, sending, reading or waiting?
 3. What does a real network cost, and a zone that loses power in mid-repair? Is an acknowledged write lost?
 
+These were written before the second cluster, for `d43ed2dc`. On one machine 24 groups saturate the cores, so it cannot show what they wait for.
+
+4. Does a replay on 24 groups with slow machines end within 84 s, and for which reasons does it lose honest requests?
+5. What does a lost zone cost at 45,000 requests/s with reconcilers, and does its return fail a request?
+6. What does a killed leader cost a replay, and how long does a removal with reconcilers take?
+7. Does a new cluster survive 45,000 requests/s without a ramp?
+
 The scripts, the zones, the fault and the verification are rehearsed on one machine first.
 
 ## The cluster
