@@ -7,6 +7,7 @@ import dev.untaint.benchmarks.load.Sample;
 import dev.untaint.benchmarks.load.SampleLog;
 import dev.untaint.benchmarks.workload.RequestKind;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class MetricsTest {
@@ -70,6 +71,16 @@ class MetricsTest {
         assertThat(points).extracting(TimeSeries.Point::offeredRate).containsExactly(100.0, 100.0);
         assertThat(points).extracting(TimeSeries.Point::achievedRate).containsExactly(0.0, 200.0);
         assertThat(points.getFirst().commandP99Millis()).isCloseTo(100, within(1.0));
+    }
+
+    @Test
+    void timeSeriesCountsFailuresWhenTheyWereDue() {
+        addCommands(-100, 0, 100, Sample.NO_RESPONSE, CLEAN_ID);
+        addCommands(0, 100, 0, Sample.OK, CLEAN_ID);
+
+        assertThat(TimeSeries.compute(samples, createInterval(-150, 150), 0))
+                .extracting(TimeSeries.Point::failedCounts)
+                .containsExactly(Map.of(Sample.NO_RESPONSE, 10L), Map.of());
     }
 
     /** Adds one command every 10 ms. */
