@@ -48,3 +48,24 @@ Only 7,900 reruns have ended after 5 s. A third of the time would need less than
 | on services, µs | 1,067, 1,430, 943 | 1,029, 1,060, 1,025 | 0.96 | |
 
 The new runs vary far less. The old run of 50 s looks like [the collapse of the lead](replay-exchange.md#the-lead-collapsed), but its logs were not kept.
+
+## Overload and faults
+
+The first two rows are an open-loop load of three times the capacity, with unbounded connections. The zone is killed in a removal of `medium.yaml`, with 250,000 commands, 3,000 requests/s and two shards per service.
+
+| | `76ec455c` | `422f115d` | goal |
+|---|---|---|---|
+| capacity, requests/s | 9,529, 11,867, 11,912 | 12,987, 13,035, 12,023 | |
+| goodput | 64, 52, 53% | 55, 54, 63% | 80%, missed |
+| a killed zone: seconds | 5.92, 6.09, 7.73 | 4.97, 5.11, 4.85 | |
+| its throughput ratio | 0.70, 0.71, 0.56 | 0.74, 0.73, 0.73 | 0.70, met |
+| its worst second | 0.15, 0.12, 0.13 | 0.14, 0.12, 0.14 | |
+| its longest hold, ms | 346, 124, 921 | 512, 562, 479 | 250, missed |
+
+Each gain is smaller than the range of the old runs. Both commands together took 8% more time and 12% more CPU on the new commit, for a reason that we did not find.
+
+| a replay of 48,000 reruns on 3 groups, s | `76ec455c` | `d43ed2dc` |
+|---|---|---|
+| without a fault | 24.8, 23.6, 27.4 | 21.6, 25.8, 21.2 |
+| with a leader killed halfway | 35.0, 39.4, 39.9 | 27.4, 32.1, 25.8 |
+| the ratio; the goal is 1.25 | 1.41, 1.67, 1.46 | 1.27, 1.25, 1.22 |

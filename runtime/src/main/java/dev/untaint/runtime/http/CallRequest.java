@@ -36,7 +36,7 @@ public record CallRequest(
     static final int MAX_PRINCIPAL_BYTES = 1_024;
 
     static final AsciiString PRINCIPAL = AsciiString.cached("untaint-principal");
-    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+    static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
     private static final AsciiString CAUSE = AsciiString.cached("untaint-cause");
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
     /** Version, trace id, parent id and flags. Only a version after 00 may have further fields. */

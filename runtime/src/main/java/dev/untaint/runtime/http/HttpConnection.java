@@ -133,12 +133,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.flush().close();
     }
 
-    /** Closes a connection without a running request. A request that is in transit gets 429, and has not run. */
+    /** Closes a connection without a running request. A request that is in transit is refused, and has not run. */
     void evict(String message) {
+        Exchange first = exchanges.peek();
         dropExchangesAfter(null);
         if (!closing) {
             closing = true;
-            FullHttpResponse response = Responses.createError(ErrorCode.OVERLOADED, message);
+            FullHttpResponse response = first == null
+                    ? Responses.createError(ErrorCode.OVERLOADED, message)
+                    : Responses.createRefusal(first.head, ErrorCode.OVERLOADED, message);
             HttpUtil.setKeepAlive(response, false);
             channel.write(response);
         }
@@ -358,7 +361,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             // A client that waits for 100 may or may not send the body.
             lastRequestSeen |= expectsContinue;
             buffer.discardBody();
-            response = Responses.createError(code, message);
+            response = Responses.createRefusal(head, code, message);
         }
     }
 }

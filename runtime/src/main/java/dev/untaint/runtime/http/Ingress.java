@@ -40,8 +40,8 @@ public final class Ingress implements RequestHandler {
         }
 
         /** Only for the HTTP loop. */
-        void enqueueAction(RequestQueue queue, long requestBytes, Runnable action) {
-            queue.enqueueRequest(requestBytes, respond, () -> runBackend(action));
+        void enqueueAction(RequestQueue queue, HttpRequest head, long requestBytes, Runnable action) {
+            queue.enqueueRequest(head, requestBytes, respond, () -> runBackend(action));
         }
 
         void runBackend(Runnable action) {
@@ -86,7 +86,7 @@ public final class Ingress implements RequestHandler {
                 return;
             }
             // It waits behind no call, but gets no response from a shard whose loop hangs.
-            request.enqueueAction(resourceRequests, requestBytes, () -> {
+            request.enqueueAction(resourceRequests, head, requestBytes, () -> {
                 FullHttpResponse response = resource.get();
                 request.sendResponse(() -> response);
             });
@@ -96,6 +96,7 @@ public final class Ingress implements RequestHandler {
             CallRequest call = CallRequest.parse(path, head, body);
             request.enqueueAction(
                     calls,
+                    head,
                     requestBytes,
                     () -> backend.submit(call, response -> request.sendResponse(() -> toHttp(response))));
         } catch (UntaintException e) {

@@ -91,7 +91,8 @@ public final class IngressGuard implements RequestHandler {
 
     private void authenticate(Authenticator serviceAuthenticator, HttpRequest head, byte[] body, Responder respond) {
         if (authenticationCount >= MAX_AUTHENTICATIONS) {
-            respond.accept(Responses.createError(
+            respond.accept(Responses.createRefusal(
+                    head,
                     ErrorCode.OVERLOADED,
                     "the shard has reached its limit of " + MAX_AUTHENTICATIONS + " running authentications"));
             return;
@@ -116,7 +117,7 @@ public final class IngressGuard implements RequestHandler {
                                 continueCall(principal, head, body, respond);
                             } else {
                                 thread.interrupt();
-                                failCall(failure, respond);
+                                failCall(failure, head, respond);
                             }
                         },
                         loop);
@@ -135,17 +136,17 @@ public final class IngressGuard implements RequestHandler {
                             CallRequest.PRINCIPAL,
                             StandardCharsets.ISO_8859_1.decode(utf8).toString());
         } catch (IllegalArgumentException | CharacterCodingException invalidCharacter) {
-            failCall(invalidCharacter, respond);
+            failCall(invalidCharacter, head, respond);
             return;
         }
         ingress.handle(head, body, respond);
     }
 
     /** The client is not told the cause. It is logged at powers of two, so that clients cannot fill the disk. */
-    private void failCall(Throwable cause, Responder respond) {
+    private void failCall(Throwable cause, HttpRequest head, Responder respond) {
         if (Long.bitCount(++failureCount) == 1) {
             LOG.warn("The authenticator failed, {} times so far", failureCount, cause);
         }
-        respond.accept(Responses.createError(ErrorCode.UNAVAILABLE, "the service's authenticator failed"));
+        respond.accept(Responses.createRefusal(head, ErrorCode.UNAVAILABLE, "the service's authenticator failed"));
     }
 }

@@ -1,6 +1,7 @@
 package dev.untaint.runtime.http;
 
 import dev.untaint.api.ErrorCode;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,13 +25,15 @@ final class RequestQueue {
     }
 
     /**
-     * Runs {@code action} on the executor, or responds with 429 if the queue is full. A request whose connection closes
+     * Runs {@code action} on the executor, or refuses the request if the queue is full. A request whose connection closes
      * while it is queued never starts, and its task keeps nothing of it.
      */
-    void enqueueRequest(long requestBytes, Responder respond, Runnable action) {
+    void enqueueRequest(HttpRequest head, long requestBytes, Responder respond, Runnable action) {
         if (queuedBytes.get() >= maxBytes) {
-            respond.accept(Responses.createError(
-                    ErrorCode.OVERLOADED, "the shard holds its limit of " + maxBytes + " bytes of queued requests"));
+            respond.accept(Responses.createRefusal(
+                    head,
+                    ErrorCode.OVERLOADED,
+                    "the shard holds its limit of " + maxBytes + " bytes of queued requests"));
             return;
         }
         long bytes = CONNECTION_OVERHEAD_BYTES + requestBytes;
@@ -38,7 +41,7 @@ final class RequestQueue {
         var queuedAction = new AtomicReference<@Nullable Runnable>(action);
         respond.setCloseListener(() -> {
             if (removeAction(queuedAction, bytes) != null) {
-                respond.accept(Responses.createError(ErrorCode.OVERLOADED, "the request has not started"));
+                respond.accept(Responses.createRefusal(head, ErrorCode.OVERLOADED, "the request has not started"));
             }
         });
         executor.execute(() -> {

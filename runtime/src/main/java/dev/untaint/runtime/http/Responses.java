@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +38,20 @@ final class Responses {
 
     static FullHttpResponse createError(ErrorCode code, String message) {
         return createError(HttpResponseStatus.valueOf(code.httpStatus()), code.wireName(), message);
+    }
+
+    /**
+     * Returns the error for a request that has not reached the shard. Only the shard can rule out an earlier attempt
+     * with the same {@code Idempotency-Key}, so no status says here that such a command has not run.
+     */
+    static FullHttpResponse createRefusal(HttpRequest head, ErrorCode code, String message) {
+        boolean isRetryable = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
+        return isRetryable && head.headers().contains(CallRequest.IDEMPOTENCY_KEY)
+                ? createError(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        message
+                                + "; repeat the command, since an earlier attempt with its Idempotency-Key may have run")
+                : createError(code, message);
     }
 
     static FullHttpResponse createUnauthorized(String message) {

@@ -32,6 +32,7 @@ class IngressTest implements IngressBackend {
     private static final int MAX_BODY_BYTES = 1_000;
     private static final int LARGE_OUTPUT_BYTES = 24 << 20;
     private static final String HEALTH_CHECK = "GET /health/live HTTP/1.1\r\n\r\n";
+    private static final String KEY_HEADER = "Idempotency-Key: order-1\r\n";
 
     private final List<CallRequest> requests = new CopyOnWriteArrayList<>();
     private final List<Runnable> deferredResponses = new CopyOnWriteArrayList<>();
@@ -288,8 +289,10 @@ class IngressTest implements IngressBackend {
                 queued.shutdownOutput();
                 await().until(() -> handledCount.get() == 1);
                 assertThat(exchange(request)).contains(" 429 ", "5000 bytes of queued requests");
+                assertThat(exchange(formatPost("/v1/s/k/echo", KEY_HEADER, "1")))
+                        .contains(" 500 ", "outcome_unknown", "5000 bytes of queued requests");
                 write(healthCheck, HEALTH_CHECK);
-                await().until(() -> handledCount.get() == 3);
+                await().until(() -> handledCount.get() == 4);
             } finally {
                 shardRelease.release();
             }
@@ -356,6 +359,7 @@ class IngressTest implements IngressBackend {
             write(socket, formatPost("/v1/s/k/defer", "", body));
             await().until(() -> deferredResponses.size() == 1);
             assertThat(exchange(formatPost("/v1/s/k/echo", "", body))).contains("429", "overloaded");
+            assertThat(exchange(formatPost("/v1/s/k/echo", KEY_HEADER, body))).contains(" 500 ", "outcome_unknown");
         }
 
         loop.run(deferredResponses.getFirst());
