@@ -25,8 +25,8 @@ final class RequestQueue {
     }
 
     /**
-     * Runs {@code action} on the executor, or refuses the request if the queue is full. A request whose connection closes
-     * while it is queued never starts, and its task keeps nothing of it.
+     * Runs {@code action} on the executor, or refuses the request if the queue is full. A request whose connection
+     * closes while it is queued never starts, and its task keeps nothing of it.
      */
     void enqueueRequest(HttpRequest head, long requestBytes, Responder respond, Runnable action) {
         if (queuedBytes.get() >= maxBytes) {

@@ -49,8 +49,7 @@ final class Responses {
         return isRetryable && head.headers().contains(CallRequest.IDEMPOTENCY_KEY)
                 ? createError(
                         ErrorCode.OUTCOME_UNKNOWN,
-                        message
-                                + "; repeat the command, since an earlier attempt with its Idempotency-Key may have run")
+                        message + "; an earlier attempt with this Idempotency-Key may have run, so repeat it")
                 : createError(code, message);
     }
 
