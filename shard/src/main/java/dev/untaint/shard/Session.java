@@ -105,6 +105,16 @@ final class Session extends SessionScope {
         }
     }
 
+    void onDisconnect(int nodeId) {
+        if (context.group.isLeader(nodeId)) {
+            stream.onLeaderLost(-1);
+        }
+        calls.pendingReplies.onDisconnect(nodeId);
+        calls.incomingCalls.onDisconnect(nodeId);
+        outbox.onDisconnect(nodeId);
+        calls.outgoingAttempts.onDisconnect(nodeId);
+    }
+
     void onLayoutChanged() {
         calls.codeVersions.onLayoutChanged();
         outbox.rerouteEntries();
@@ -176,6 +186,23 @@ final class Session extends SessionScope {
     @Override
     protected @Nullable StreamSummary createSummary() {
         return recovered ? repair.createSummary(outbox.getPendingCount(), countPendingEffects()) : null;
+    }
+
+    ShardMetrics createMetrics(boolean serving) {
+        return new ShardMetrics(
+                context.getCounts(),
+                serving,
+                repair.getEpoch(),
+                calls.runner.getCallCount(),
+                outbox.getPendingCount(),
+                outbox.getWaitingCount(CallMessage.WaitCause.BLOCKED),
+                calls.outgoingAttempts.getWaitingCount(),
+                outbox.interruptedChildren.getCount(),
+                countPendingEffects(),
+                effects.holds.getHeldCount(),
+                outbox.getHeapBytes() + effects.getHeapBytes() + calls.inbox.markers.getHeapBytes(),
+                stream.getBacklogBytes(),
+                cache.getBytes());
     }
 
     long countPendingEffects() {

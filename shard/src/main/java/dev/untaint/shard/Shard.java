@@ -2,6 +2,7 @@ package dev.untaint.shard;
 
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.lineage.StreamReceipt;
+import dev.untaint.model.placement.ShardReport;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.step.ServiceCode;
 import dev.untaint.model.store.FailedStoreException;
@@ -29,7 +30,6 @@ import dev.untaint.shard.stream.Standby;
 import dev.untaint.shard.stream.StoreWriter;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -160,15 +160,7 @@ public final class Shard {
 
     /** Reports that messages to or from {@code nodeId} may have been lost. */
     public void onDisconnect(int nodeId) {
-        context.events.execute(() -> {
-            if (context.group.isLeader(nodeId)) {
-                session.stream.onLeaderLost(-1);
-            }
-            session.calls.pendingReplies.onDisconnect(nodeId);
-            session.calls.incomingCalls.onDisconnect(nodeId);
-            session.outbox.onDisconnect(nodeId);
-            session.calls.outgoingAttempts.onDisconnect(nodeId);
-        });
+        context.events.execute(() -> session.onDisconnect(nodeId));
     }
 
     /** Reports that another process has taken the shard {@code shardId}. */
@@ -242,13 +234,11 @@ public final class Shard {
         return standby != null;
     }
 
-    public boolean isCurrentStandby() {
-        return standby != null && standby.isCurrent();
-    }
-
-    /** See {@link Standby#isDisconnected}. */
-    public boolean isDisconnectedStandby() {
-        return standby != null && standby.isDisconnected();
+    public ShardReport.Role getRole() {
+        if (standby != null) {
+            return standby.getRole();
+        }
+        return isServing() || isQuiescing() ? ShardReport.Role.SERVING : ShardReport.Role.UNAVAILABLE;
     }
 
     /** Returns whether the shard has opened its stream, but has not started a call yet. */
@@ -261,14 +251,9 @@ public final class Shard {
         return phase == Phase.OPEN && session.recovery.isFetching();
     }
 
-    /** See {@link RepairFollower#findFeedProgress}. */
-    public OptionalLong findFeedProgress() {
-        return session.repair.findFeedProgress();
-    }
-
-    /** See {@link RepairFollower#expediteWork}. */
-    public void expediteRepairWork() {
-        session.repair.expediteWork();
+    /** Returns that of the present session. */
+    public RepairFollower getRepair() {
+        return session.repair;
     }
 
     /** See {@link Standby#isConfirmed}. */
@@ -353,22 +338,7 @@ public final class Shard {
     }
 
     public ShardMetrics getMetrics() {
-        return new ShardMetrics(
-                context.getCounts(),
-                isServing(),
-                session.repair.getEpoch(),
-                session.calls.runner.getCallCount(),
-                session.outbox.getPendingCount(),
-                session.outbox.getWaitingCount(CallMessage.WaitCause.BLOCKED),
-                session.calls.outgoingAttempts.getWaitingCount(),
-                session.outbox.interruptedChildren.getCount(),
-                session.countPendingEffects(),
-                session.effects.holds.getHeldCount(),
-                session.outbox.getHeapBytes()
-                        + session.effects.getHeapBytes()
-                        + session.calls.inbox.markers.getHeapBytes(),
-                session.stream.getBacklogBytes(),
-                session.cache.getBytes());
+        return session.createMetrics(isServing());
     }
 
     private void onTick() {

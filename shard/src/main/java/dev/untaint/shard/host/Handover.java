@@ -82,7 +82,7 @@ final class Handover {
             return false;
         }
         if (host.stopping) {
-            shard.expediteRepairWork();
+            shard.getRepair().expediteWork();
         }
         if (shard.isServing() || shard.isQuiescing() || shard.isRecovering()) {
             servingMillis = nowMillis;
@@ -134,7 +134,7 @@ final class Handover {
 
     /** Returns whether the successor would need the feed of a repair that this owner is about to finish. */
     private boolean awaitsRepair(long nowMillis) {
-        OptionalLong progress = shard.findFeedProgress();
+        OptionalLong progress = shard.getRepair().findFeedProgress();
         if (!progress.equals(feedProgress)) {
             feedProgress = progress;
             feedProgressMillis = nowMillis;

@@ -152,7 +152,7 @@ final class HostedShard {
     PlacementMessage.Readiness prepareTakeover() {
         takeoverRequestMillis = host.getMonotonicMillis();
         neededMillis = takeoverRequestMillis;
-        if (shard.isDisconnectedStandby()) {
+        if (getRole() == ShardReport.Role.DISCONNECTED) {
             return PlacementMessage.Readiness.UNAVAILABLE;
         }
         return shard.prepareTakeover(health.getCutOffCallerCount())
@@ -276,12 +276,7 @@ final class HostedShard {
     }
 
     ShardReport.Role getRole() {
-        if (shard.isDisconnectedStandby()) {
-            return ShardReport.Role.DISCONNECTED;
-        } else if (shard.isStandby()) {
-            return shard.isCurrentStandby() ? ShardReport.Role.STANDBY : ShardReport.Role.CATCHING_UP;
-        }
-        return shard.isServing() || shard.isQuiescing() ? ShardReport.Role.SERVING : ShardReport.Role.UNAVAILABLE;
+        return shard.getRole();
     }
 
     ShardReport createReport(long nowMillis) {

@@ -1,6 +1,7 @@
 package dev.untaint.shard.host;
 
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.placement.ShardReport;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.environment.Network;
 import dev.untaint.protocol.health.CandidateProber;
@@ -41,7 +42,7 @@ final class LeaderObserver {
 
     void onTick(long nowMillis) {
         ShardInfo info = shard.getTopology().findShard(shardId);
-        if (info == null || (shard.isStandby() && !shard.isDisconnectedStandby())) {
+        if (info == null || (shard.isStandby() && shard.getRole() != ShardReport.Role.DISCONNECTED)) {
             silentTickCount = 0;
             prober = null;
             return;

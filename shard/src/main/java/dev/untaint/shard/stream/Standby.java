@@ -1,6 +1,7 @@
 package dev.untaint.shard.stream;
 
 import dev.untaint.model.lineage.StreamReceipt;
+import dev.untaint.model.placement.ShardReport;
 import dev.untaint.model.record.StreamPage;
 import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.StreamMessage;
@@ -64,7 +65,14 @@ public final class Standby {
         startMillis = context.getMonotonicMillis();
     }
 
-    public boolean isCurrent() {
+    public ShardReport.Role getRole() {
+        if (isDisconnected()) {
+            return ShardReport.Role.DISCONNECTED;
+        }
+        return isCurrent() ? ShardReport.Role.STANDBY : ShardReport.Role.CATCHING_UP;
+    }
+
+    private boolean isCurrent() {
         return isConfirmed() && wasCurrentAtLastResponse();
     }
 
@@ -79,7 +87,7 @@ public final class Standby {
     }
 
     /** Returns whether the group has not responded for seconds, so that it could not offer the stream either. */
-    public boolean isDisconnected() {
+    private boolean isDisconnected() {
         return !isConfirmed() && context.getMonotonicMillis() - startMillis >= RESPONSE_TIMEOUT_MILLIS;
     }
 
