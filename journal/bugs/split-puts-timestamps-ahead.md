@@ -13,8 +13,23 @@ Returning it once is not enough, since the source's other keys reserve again bef
 
 **Tests.** `StepTimeTest.nextOwnerWaitsForTheEndOfTheReservation`, and `GrowthTest.noRequestFailsWithoutFaults`.
 
+## Slow links
+
+A shard's cluster time lags by the one-way delay from its log group. A request that started within that delay after another's response got the earlier timestamp, if no key or call connected them.
+
+The round trip of an append bounds that lag, and the process's wall clock now decides within the bound (`ClockLag`). Only timestamps use it, so ids, `now()` and due times stay as they were.
+
+| option | why not |
+|---|---|
+| Always use the upper bound | That puts the shard ahead, and with it each shard that it calls. Every response would have to wait until its timestamp has passed. |
+| Use the middle of the round trip | It is wrong by half of an asymmetric delay, and by half of a slow commit. |
+| Keep the last good offset | It does not help a link that is slow from the start. |
+
+**Cost.** A wall clock that is ahead by less than a second puts timestamps ahead, by at most the fastest commit of the last 4 s. A response waits that long for its own commit.
+
+**Test.** `SlowLinkOrderTest.newCallFollowsAWriteThatWasAcknowledgedBeforeItsRequest`.
+
 ## What is left
 
-A shard's cluster time lags by the one-way delay from its log group. A request that starts within that delay after another's response can get the earlier timestamp, if no key or call connects them.
-Using the round trip for an upper bound would put that shard ahead, and with it each shard that it calls. Every response would then have to wait until its timestamp has passed. We did not build that.
-`SlowLinkOrderTest` is expected to fail.
+The lag stays if that shard's wall clock is also wrong. And a log group's own time lags by its delay from the metadata nodes, whose samples have no round trip.
+That needs a probe, and its bound in each acknowledgement. `SlowLinkOrderTest.newCallKeepsThatOrderIfItsLogGroupGetsTheTimeLate` is expected to fail.

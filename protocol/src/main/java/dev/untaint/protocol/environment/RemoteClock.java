@@ -14,9 +14,11 @@ public final class RemoteClock {
     private int windowIndex;
     private long windowStartMillis;
     private long offset;
+    private long lastSampleMillis;
     private boolean known;
 
     public void addSample(long remoteMillis, long monotonicMillis) {
+        lastSampleMillis = remoteMillis;
         long sample = remoteMillis - monotonicMillis;
         if (!known) {
             Arrays.fill(offsets, sample);
@@ -36,6 +38,11 @@ public final class RemoteClock {
 
     public boolean isKnown() {
         return known;
+    }
+
+    /** Returns the source's time in the last sample. */
+    public long getLastSampleMillis() {
+        return lastSampleMillis;
     }
 
     public long getMillis(long monotonicMillis) {

@@ -51,8 +51,9 @@ public final class HybridClock {
      * beyond a reservation has another cause, and no short wait ends it.
      */
     public boolean isAheadOfTime(long nowMillis) {
-        long leadMillis =
-                nowMillis < waitEndMillis ? restoredLimitMillis - context.clusterClock.getMillis(nowMillis) : 0;
+        long leadMillis = nowMillis < waitEndMillis
+                ? restoredLimitMillis - context.clusterClock.getMillis(nowMillis) - stream.clockLag.getMillis()
+                : 0;
         return leadMillis > 0 && leadMillis <= RESERVATION_MILLIS;
     }
 
@@ -67,7 +68,8 @@ public final class HybridClock {
     /** May append a record. */
     public long createTimestamp(long clusterMillis) {
         lastTimestamp = Timestamps.createNext(
-                Math.max(lastTimestamp, Timestamps.createFirst(clusterMillis) - 1), context.info.id());
+                Math.max(lastTimestamp, Timestamps.createFirst(clusterMillis + stream.clockLag.getMillis()) - 1),
+                context.info.id());
         if (Timestamps.getTimeMillis(lastTimestamp) >= limitMillis) {
             reserveUntil(Timestamps.getTimeMillis(lastTimestamp) + reservationMillis);
         }

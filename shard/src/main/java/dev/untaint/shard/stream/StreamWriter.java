@@ -27,6 +27,8 @@ public final class StreamWriter {
 
     private record SentAppend(Append message, RecordBatch batch, long createdMillis) {}
 
+    final ClockLag clockLag;
+
     private final SessionScope session;
     private final ShardContext context;
     private final ArrayDeque<RecordBatch> unsent = new ArrayDeque<>();
@@ -60,6 +62,7 @@ public final class StreamWriter {
     StreamWriter(SessionScope session, ShardContext context) {
         this.session = session;
         this.context = context;
+        clockLag = new ClockLag(context);
     }
 
     public void open(long writerEpoch, long endPosition) {
@@ -226,6 +229,7 @@ public final class StreamWriter {
                     + Leases.DURATION_MILLIS
                     + sent.message().leaseExtensionMillis();
             sampleLatency(sent);
+            clockLag.addRoundTrip(sent.createdMillis());
             ackMillis = context.getMonotonicMillis();
             resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
             context.ids.setLimitMillis(sent.message().idLimitMillis());
