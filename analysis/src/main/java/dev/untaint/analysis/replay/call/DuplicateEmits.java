@@ -5,6 +5,7 @@ import dev.untaint.analysis.replay.read.RecordReader;
 import dev.untaint.analysis.replay.read.RequestIndex;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.replay.CallAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +22,7 @@ final class DuplicateEmits {
 
     private final RecordReader records;
     private final Set<String> cachedPaths = new HashSet<>();
-    private final Set<Long> cachedEmitIds = new HashSet<>();
+    private final Map<Long, CallAddress> cachedEmitters = new HashMap<>();
     private @Nullable RequestIndex cachedIndex;
 
     DuplicateEmits(RecordReader records) {
@@ -38,10 +39,10 @@ final class DuplicateEmits {
         return cachedPaths.contains(callPath);
     }
 
-    /** Returns whether a record of {@code requestId} in this group has an emit with {@code emitId}. */
-    boolean hasEmit(long requestId, long emitId) {
+    /** Returns the first call of {@code requestId} in this group that has recorded {@code emitId}, or null. */
+    @Nullable CallAddress findEmitter(long requestId, long emitId) {
         loadRequest(records.getIndex(requestId));
-        return cachedEmitIds.contains(emitId);
+        return cachedEmitters.get(emitId);
     }
 
     private void loadRequest(RequestIndex index) {
@@ -53,7 +54,7 @@ final class DuplicateEmits {
 
     private void loadPaths(RequestIndex index) {
         cachedPaths.clear();
-        cachedEmitIds.clear();
+        cachedEmitters.clear();
         Map<EmitKey, String> firstPaths = new HashMap<>();
         index.emitOffsets().forEach((long offset) -> addEmits(records.getRecord(offset), firstPaths));
     }
@@ -63,8 +64,9 @@ final class DuplicateEmits {
         for (Op op : record.ops) {
             if (op instanceof Op.Emit emit) {
                 var key = new EmitKey(record.service, record.key, emit.type(), ByteBuffer.wrap(emit.payload()));
-                cachedEmitIds.add(
-                        Cause.deriveEmitId(record.getStep().request().id(), record.service, record.key, emit));
+                cachedEmitters.putIfAbsent(
+                        Cause.deriveEmitId(record.getStep().request().id(), record.service, record.key, emit),
+                        record.getCallAddress());
                 String firstPath = firstPaths.putIfAbsent(key, path);
                 if (firstPath != null && !firstPath.equals(path)) {
                     cachedPaths.add(firstPath);

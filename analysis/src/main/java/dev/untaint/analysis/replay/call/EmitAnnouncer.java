@@ -7,6 +7,7 @@ import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.replay.CallAddress;
 import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.StepOrder;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class EmitAnnouncer {
             var update = new EngineMessage.EmitChanged(data.call.requestId, data.call.path, emitId, orders);
             if (!announced.contains(update)) {
                 scope.outbox.add(update);
+                loadOtherEmitter(data, update);
                 if (scope.context.earlier.isRemoved(emitId)) {
                     ReplacedEmits.announceEmit(scope, data.fields.name.service(), update);
                 }
@@ -67,19 +69,31 @@ final class EmitAnnouncer {
         data.links.emitChanges = updates;
     }
 
+    /** A call that only a replay makes shares the emit id of an equal original, which must claim its own effect. */
+    private void loadOtherEmitter(CallData data, EngineMessage.EmitChanged update) {
+        if (update.orders().stream().anyMatch(orders -> orders.original().isEmpty())) {
+            CallAddress emitter = originalEmits.findEmitter(data.call.requestId, update.emitId());
+            if (emitter != null && !emitter.path().equals(data.call.path)) {
+                scope.outbox.add(new EngineMessage.Load(emitter, 0));
+            }
+        }
+    }
+
     private boolean needsAnnouncement(CallData data, long emitId, EmitOrders orders) {
         boolean wasRevoked = scope.context.earlier.isRemoved(emitId);
         if (orders.computeChange(wasRevoked) != EmitChange.NONE) {
             return true;
-        } else if (orders.isRemoved()
-                || (orders.corrected().equals(orders.original())
-                        && (data.wasRemoved || orders.corrected().equals(orders.base())))) {
+        } else if (orders.isRemoved()) {
             return false;
+        } else if (orders.corrected().equals(orders.original())
+                && (data.wasRemoved || orders.corrected().equals(orders.base()))) {
+            // Its effect keeps its consequences even if another call loses an equal emit.
+            return !orders.effectIds().isEmpty() && scope.requests.emits.isAnnounced(emitId);
         }
         // It may make up for an emit that another call of the request loses.
         return !orders.original().isEmpty()
                 || !orders.base().isEmpty()
-                || originalEmits.hasEmit(data.call.requestId, emitId);
+                || originalEmits.findEmitter(data.call.requestId, emitId) != null;
     }
 
     private Map<EmitKey, EmitOrders> groupEmits(CallData data, boolean isRemoved) {

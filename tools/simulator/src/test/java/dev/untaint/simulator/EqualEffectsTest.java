@@ -1,0 +1,63 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.call;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.RepairKind;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sale pays in one call. A replay adds a second call with an equal payout, and a revert drops that again. */
+class EqualEffectsTest {
+    private final Scenario scenario = new Scenario();
+    private final List<Cause> causes = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertKeepsTheConsequenceOfTheUnchangedCall(boolean isReleased) {
+        scenario.getSimulation().getSink().setCauseListener(causes::add);
+        Instruction pay = call(Program.createCommand(A, new Instruction.Emit(EffectType.PAYOUT, 0, "fixed")));
+        scenario.runCommand(FORGER, A, set(-1));
+        scenario.runCommand(USER, A, GET, new Instruction.Choose(List.of(List.of(pay, pay), List.of(pay))));
+        scenario.runFor(1_000);
+        assertThat(causes).map(this::consume).containsExactly(Outcome.OK);
+
+        for (int count = 0; count < 2; count++) {
+            long replayId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+            if (isReleased) {
+                scenario.releaseHeldWork();
+                consume(causes.getLast());
+            }
+            scenario.runRepair(RepairKind.REVERT, replayId);
+
+            assertThat(scenario.readField(B)).as("the credits").isEqualTo(new Value.Int(7));
+        }
+        scenario.assertPromisesHold();
+    }
+
+    private Outcome consume(Cause cause) {
+        return scenario.waitForOutcome(scenario.getSimulation()
+                .getClients()
+                .submit(
+                        scenario.getShard(B).getNewestInstance(),
+                        "consumer",
+                        Program.createCommand(B, add(7)),
+                        null,
+                        cause));
+    }
+}
