@@ -12,8 +12,7 @@ A rule that sorts only sets with unstable hashes was rejected: it cannot see thr
 
 **Cost.** Such a set is serialized twice.
 
-**Open.** A request that 0.3.0 has recorded with an order that no later JVM repeats still stops, and is listed.
-Its caller has only a digest of those bytes. `ReplayedHandlersTest.reproducesAnOutputWhoseSetWasRecordedInTheOrderOfAnotherJvm` is expected to fail.
+That left other classes, and the requests of 0.3.0 with an order that no later JVM repeats. [A later fix](output-order-stops-replay.md) covers both.
 
 **Tests.** `HandlerOutputTest.sortsOnlyTheSetsWithoutAnOrderOfTheirOwn`, and `ReplayedHandlersTest.reproducesAnOutputWhoseSetWasRecordedInHashOrder`.
 

@@ -4,6 +4,7 @@ import dev.untaint.api.InvalidRequestException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,13 @@ public final class JsonCodec {
     public static byte[] encodeInHashOrder(@Nullable Object value, boolean isResponse) {
         ObjectWriter writer = HASH_ORDER_MAPPER.writer();
         return encode(value, isResponse ? writer.without(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID) : writer);
+    }
+
+    /** Returns whether the output {@code value} has a set of several elements that does not declare an order. */
+    public static boolean containsSet(@Nullable Object value) {
+        AtomicBoolean hasSet = new AtomicBoolean();
+        encode(value, OUTPUT_WRITER.withAttribute(SortingSerializer.SET_FLAG, hasSet));
+        return hasSet.get();
     }
 
     /** Encodes each map in its iteration order, in which it reads back. */

@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -39,6 +40,9 @@ import tools.jackson.databind.type.TypeFactory;
  */
 final class SortingSerializer extends StdContainerSerializer<Object> {
     record Entry(@Nullable BigDecimal number, String json) {}
+
+    /** The attribute with an {@link AtomicBoolean}, which a set without a declared order sets. */
+    static final String SET_FLAG = "untaint.hasSet";
 
     static final Comparator<Entry> ORDER = Comparator.comparing(
                     Entry::number, Comparator.nullsLast(Comparator.naturalOrder()))
@@ -153,6 +157,7 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
 
     @Override
     public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
+        flagSet(value, context);
         if (keepsOrder(value)) {
             delegate.serialize(value, generator, context);
             return;
@@ -171,6 +176,7 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
     @Override
     public void serializeWithType(
             Object value, JsonGenerator generator, SerializationContext context, TypeSerializer types) {
+        flagSet(value, context);
         if (keepsOrder(value)) {
             delegate.serializeWithType(value, generator, context, types);
         } else {
@@ -179,6 +185,15 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
                     types.writeTypePrefix(generator, context, types.typeId(value, JsonToken.VALUE_STRING));
             serialize(value, generator, context);
             types.writeTypeSuffix(generator, context, typeId);
+        }
+    }
+
+    private static void flagSet(Object value, SerializationContext context) {
+        if (value instanceof Set<?> set
+                && set.size() > 1
+                && !(set instanceof SequencedSet)
+                && context.getAttribute(SET_FLAG) instanceof AtomicBoolean flag) {
+            flag.set(true);
         }
     }
 

@@ -141,7 +141,7 @@ record OracleCode(TestCode code) implements Application, OperationEvaluator {
                 input.bytes(),
                 Objects.requireNonNullElse(call.originalSeed(), Digests.deriveSeed(request.id(), getPath(call)))));
         return step -> switch (steps.runStep(new Context(step))) {
-            case StepResult.Return(byte[] output, var _) -> convert(Outcome.OK, output);
+            case StepResult.Return end -> convert(Outcome.OK, end.output());
             case StepResult.Fail(Outcome outcome, String message) ->
                 convert(outcome, message.getBytes(StandardCharsets.UTF_8));
             case StepResult.Call(List<CallTarget> targets) ->

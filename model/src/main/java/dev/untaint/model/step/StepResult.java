@@ -6,7 +6,6 @@ import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How a step ends. */
@@ -16,8 +15,17 @@ public sealed interface StepResult {
         return this instanceof Await await ? await.request() : null;
     }
 
-    /** The call ends with {@code output}. {@code hashOrderOutput} gives it as 0.3.0 and earlier have recorded it. */
-    record Return(byte[] output, @Nullable Supplier<byte[]> hashOrderOutput) implements StepResult {
+    /** What a replay needs to know about an output, beyond its JSON. */
+    interface OutputValue {
+        /** Returns the JSON as 0.3.0 and earlier releases have recorded it. */
+        byte[] encodeInHashOrder();
+
+        /** Returns whether it has a set whose order may differ between JVMs. */
+        boolean containsSet();
+    }
+
+    /** The call ends with {@code output}, which encodes {@code value}. */
+    record Return(byte[] output, @Nullable OutputValue value) implements StepResult {
         public Return(byte[] output) {
             this(output, null);
         }

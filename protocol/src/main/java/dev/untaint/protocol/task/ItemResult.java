@@ -3,7 +3,6 @@ package dev.untaint.protocol.task;
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.codec.Tag;
-import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
@@ -11,8 +10,8 @@ import dev.untaint.model.repair.FeedItem.OperationCall;
 import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.OriginalOutline;
 import dev.untaint.model.replay.StopReason;
-import dev.untaint.model.step.DefaultMembers;
 import dev.untaint.model.step.DeploymentHistory;
+import dev.untaint.model.step.OutputDigests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -90,13 +89,10 @@ public sealed interface ItemResult {
 
     /**
      * Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count, unless it
-     * is a retired service's refusal. Neither do {@link DefaultMembers}.
+     * is a retired service's refusal. See {@link OutputDigests}.
      */
-    static int digestOutput(RecordedOutput output) {
-        byte[] message = DeploymentHistory.isRefusal(output) ? output.body() : new byte[0];
-        return (int) ByteSlice.computeHash(
-                        output.outcome().ordinal(),
-                        output.outcome() == Outcome.OK ? DefaultMembers.removeFrom(output.body()) : message)
-                | 1;
+    static long digestOutput(RecordedOutput output) {
+        boolean hasBody = output.outcome() == Outcome.OK || DeploymentHistory.isRefusal(output);
+        return OutputDigests.computeDigest(output.outcome().ordinal(), hasBody ? output.body() : new byte[0]);
     }
 }

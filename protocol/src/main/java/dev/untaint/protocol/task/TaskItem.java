@@ -66,7 +66,7 @@ public sealed interface TaskItem {
             List<OriginalStep> steps,
             @Nullable Outcome outcome,
             byte @Nullable [] output,
-            int replyDigest,
+            long replyDigest,
             long randomSeed,
             List<FurtherRead> furtherReads) {
         public boolean matchesReply(RecordedOutput reply) {

@@ -22,6 +22,18 @@ import tools.jackson.core.JacksonException;
 
 /** Decodes a call's input, runs its handler, and turns the output or the exception into a step result. Thread-safe. */
 final class HandlerInvoker {
+    private record HandlerOutput(@Nullable Object value, boolean isResponse) implements StepResult.OutputValue {
+        @Override
+        public byte[] encodeInHashOrder() {
+            return JsonCodec.encodeInHashOrder(value, isResponse);
+        }
+
+        @Override
+        public boolean containsSet() {
+            return JsonCodec.containsSet(value);
+        }
+    }
+
     private static final int MAX_MESSAGE_LENGTH = 2_000;
     private static final int MAX_CAUSE_DEPTH = 16;
     private static final StepResult ABORTED = createFailure(ErrorCode.UNAVAILABLE, "the call was aborted");
@@ -62,7 +74,7 @@ final class HandlerInvoker {
                 StoredJson.verifyCallValue(output, json, definition.ref().outputType());
             }
             memory.resize(json.length);
-            return new StepResult.Return(json, () -> JsonCodec.encodeInHashOrder(output, isClientCall));
+            return new StepResult.Return(json, new HandlerOutput(output, isClientCall));
         } catch (UnparsableInputException e) {
             PassedValues.reportRefusal();
             String message = String.valueOf(e.getMessage());

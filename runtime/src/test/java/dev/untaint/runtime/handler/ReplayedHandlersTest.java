@@ -29,12 +29,15 @@ import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.TaskItem;
 import dev.untaint.shard.replay.ReplayExecutor;
 import dev.untaint.transport.NodeEventLoop;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,7 +154,6 @@ class ReplayedHandlersTest {
     }
 
     @Test
-    @ExpectedFailure(message = "NOT_REPRODUCIBLE")
     void reproducesAnOutputWhoseSetWasRecordedInTheOrderOfAnotherJvm() throws Exception {
         Service service = Service.named("ledger")
                 .command(
@@ -162,6 +165,40 @@ class ReplayedHandlersTest {
                         .stopReason())
                 .as("the reason of the stop")
                 .isNull();
+    }
+
+    static List<Arguments> listReorderedOutputs() {
+        String names = "['b','a','c']";
+        return List.of(
+                Arguments.of(Collections.unmodifiableSet(Set.of("a", "b", "c")), names, true),
+                Arguments.of(Map.of("a", 1, "b", 1, "c", 1).keySet(), names, true),
+                Arguments.of(Map.of(Locale.GERMAN, List.of(1, 2), Locale.FRENCH, 3), "{'fr':3,'de':[1,2]}", true),
+                Arguments.of(Map.of(Locale.GERMAN, List.of(1, 2), Locale.FRENCH, 3), "{'de':[1,2],'fr':3}", true),
+                Arguments.of(Map.of(Locale.GERMAN, List.of(1, 2), Locale.FRENCH, 3), "{'de':[2,1],'fr':3}", false),
+                Arguments.of(Map.of("a", 1, "b", 2), "{'a':2,'b':1}", false),
+                Arguments.of(Set.of("a", "b", "d"), names, false),
+                Arguments.of(Set.of("a,b", "c"), "['b,a','c']", false),
+                Arguments.of(new TreeSet<>(List.of("a", "b", "c")), names, false),
+                Arguments.of(List.of("a", "b", "c"), names, false));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReorderedOutputs")
+    void reproducesAnOutputUpToTheOrderOfItsMembersAndSets(Object output, String recordedJson, boolean isReproduced)
+            throws Exception {
+        byte[] recorded = recordedJson.replace('\'', '"').getBytes(UTF_8);
+        Service service = Service.named("ledger")
+                .command(
+                        CommandRef.of("ledger", "pay", Void.class, Object.class),
+                        (context, _) -> getRate(context) > 0 ? output : List.of())
+                .build();
+
+        ItemResult result = runCall(service, DeploymentHistory.EMPTY, recorded, List.of());
+
+        assertThat(result).isInstanceOf(isReproduced ? ItemResult.CallRun.class : ItemResult.NotReplayable.class);
+        if (result instanceof ItemResult.CallRun run) {
+            assertThat(Objects.requireNonNull(run.execution()).output()).isNotNull();
+        }
     }
 
     @Test
@@ -333,8 +370,20 @@ class ReplayedHandlersTest {
         return rerun(service, history, recordedOutput, List.of(), recordedWrites);
     }
 
-    @SuppressWarnings("NullAway") // No handler here calls over HTTP, so the tickets need no network.
     private static CallExecution rerun(
+            Service service,
+            DeploymentHistory history,
+            byte @Nullable [] recordedOutput,
+            List<Op> baseOps,
+            Op... recordedWrites)
+            throws Exception {
+        ItemResult result = runCall(service, history, recordedOutput, baseOps, recordedWrites);
+        assertThat(result).isInstanceOf(ItemResult.CallRun.class);
+        return Objects.requireNonNull(((ItemResult.CallRun) result).execution());
+    }
+
+    @SuppressWarnings("NullAway") // No handler here calls over HTTP, so the tickets need no network.
+    private static ItemResult runCall(
             Service service,
             DeploymentHistory history,
             byte @Nullable [] recordedOutput,
@@ -380,9 +429,7 @@ class ReplayedHandlersTest {
                             (content, _) -> results.complete(content));
             ItemResult result = ItemResult.CODEC.decode(
                     TaskItem.LIST_CODEC.decode(results.get()).getFirst());
-            ItemResult lastResult = result instanceof ItemResult.OutOfMemory failure ? failure.toStop() : result;
-            assertThat(lastResult).isInstanceOf(ItemResult.CallRun.class);
-            return Objects.requireNonNull(((ItemResult.CallRun) lastResult).execution());
+            return result instanceof ItemResult.OutOfMemory failure ? failure.toStop() : result;
         }
     }
 }

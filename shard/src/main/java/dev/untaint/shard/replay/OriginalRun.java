@@ -20,18 +20,22 @@ import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.KeyView;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.OpComparison;
+import dev.untaint.model.step.OutputDigests;
 import dev.untaint.model.step.RecordedStep;
 import dev.untaint.model.step.StepExecutor;
 import dev.untaint.model.step.StepResult;
+import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,9 +195,7 @@ final class OriginalRun extends HandlerRun {
         if (stopReason != null || result == null) {
             return;
         }
-        if (result instanceof StepResult.Return(var _, Supplier<byte[]> hashOrderOutput) && hashOrderOutput != null) {
-            adoptHashOrder(hashOrderOutput);
-        }
+        boolean hasRecordedOutput = output == null || matchOutput(output, result);
         if (ended.hasUsedRandom() && recorded.randomSeed() == 0) {
             // A run with another seed may repeat the record by chance, and still differ in a rerun.
             stopReason = StopReason.SEED_MISSING;
@@ -203,7 +205,7 @@ final class OriginalRun extends HandlerRun {
                 || !hasRecordedEnd(result)) {
             stopReason = mismatchReason;
             return;
-        } else if (output != null && !recorded.matchesReply(output)) {
+        } else if (!hasRecordedOutput) {
             stopReason = StopReason.NOT_REPRODUCIBLE;
             return;
         }
@@ -234,22 +236,42 @@ final class OriginalRun extends HandlerRun {
         replies = nextReplies;
     }
 
-    /** Earlier releases recorded sets unsorted. A caller's record has only a digest, so the bytes must be equal. */
-    private void adoptHashOrder(Supplier<byte[]> hashOrderOutput) {
-        RecordedOutput sorted = output;
-        if (sorted == null || sorted.outcome() != Outcome.OK || isRecordedOutput(sorted)) {
-            return;
+    /**
+     * Returns whether {@code actual} is the recorded output. A rerun with the same output gets the recorded bytes if
+     * they are known. A caller's record gives only a digest, but earlier releases' hash order can be repeated.
+     */
+    private boolean matchOutput(RecordedOutput actual, StepResult result) {
+        byte[] recordedBody = actual.outcome() == Outcome.OK ? recorded.output() : null;
+        if (recordedBody != null && !Arrays.equals(recordedBody, actual.body())) {
+            encodings.addOutput(recordedBody, actual.body());
         }
-        var unsorted = new RecordedOutput(Outcome.OK, hashOrderOutput.get());
-        if (isRecordedOutput(unsorted)) {
-            encodings.addOutput(unsorted.body(), sorted.body());
+        if (isRecordedOutput(actual, Long::equals)) {
+            return true;
+        }
+        StepResult.OutputValue value = result instanceof StepResult.Return end ? end.value() : null;
+        if (value == null || actual.outcome() != Outcome.OK) {
+            return false;
+        }
+        var unsorted = new RecordedOutput(Outcome.OK, value.encodeInHashOrder());
+        if (isRecordedOutput(unsorted, Long::equals)) {
+            encodings.addOutput(Objects.requireNonNullElse(recordedBody, unsorted.body()), actual.body());
             output = unsorted;
+            return true;
         }
+        return isRecordedOutput(actual, OutputDigests::matchUnordered) && value.containsSet();
     }
 
-    private boolean isRecordedOutput(RecordedOutput candidate) {
-        return recorded.matchesReply(candidate)
-                && (recorded.output() == null || RecordedEncodings.isSameOutput(recorded.output(), candidate.body()));
+    private boolean isRecordedOutput(RecordedOutput candidate, BiPredicate<Long, Long> matchesDigest) {
+        byte[] body = candidate.outcome() == Outcome.OK ? recorded.output() : null;
+        boolean hasOtherBody = body != null && !Arrays.equals(body, candidate.body());
+        if (recorded.replyDigest() == 0 && !hasOtherBody) {
+            return true;
+        }
+        long digest = ItemResult.digestOutput(candidate);
+        return (recorded.replyDigest() == 0 || matchesDigest.test(recorded.replyDigest(), digest))
+                && (body == null
+                        || !hasOtherBody
+                        || matchesDigest.test(ItemResult.digestOutput(new RecordedOutput(Outcome.OK, body)), digest));
     }
 
     private void addUnknownReads(List<Op> recordedOps, List<Op> ops) {
@@ -295,10 +317,6 @@ final class OriginalRun extends HandlerRun {
                                             .replies()
                                             .size());
         }
-        return output != null
-                && (recorded.outcome() == null || recorded.outcome() == output.outcome())
-                && (recorded.output() == null
-                        || output.outcome() != Outcome.OK
-                        || encodings.matchOutput(recorded.output(), output.body()));
+        return output != null && (recorded.outcome() == null || recorded.outcome() == output.outcome());
     }
 }

@@ -8,7 +8,6 @@ import dev.untaint.model.step.DefaultMembers;
 import dev.untaint.model.step.OpComparison;
 import dev.untaint.model.step.RecordedStep;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -75,20 +74,8 @@ final class RecordedEncodings {
         addedNames.addAll(DefaultMembers.listAddedNames(recorded, encoding.actual.value()));
     }
 
-    boolean matchOutput(byte[] recorded, byte[] actual) {
-        if (!Arrays.equals(recorded, actual)) {
-            addOutput(recorded, actual);
-        }
-        return isSameOutput(recorded, actual);
-    }
-
     void addOutput(byte[] recorded, byte[] actual) {
         recordedBytes.put(describeOutput(actual), recorded);
-    }
-
-    static boolean isSameOutput(byte[] recorded, byte[] actual) {
-        return Arrays.equals(recorded, actual)
-                || Arrays.equals(DefaultMembers.removeFrom(recorded), DefaultMembers.removeFrom(actual));
     }
 
     List<Op> restoreOps(List<Op> ops) {

@@ -132,7 +132,7 @@ final class Executions {
                         recorded,
                         predictions));
         Original original = data.original;
-        int replyDigest = getReplyDigest(data);
+        long replyDigest = getReplyDigest(data);
         data.executing = true;
         executionCount++;
         scope.oldestItemTimestamp =
@@ -166,7 +166,7 @@ final class Executions {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void onResult(CallData data, Original original, int replyDigest, ItemResult result) {
+    private void onResult(CallData data, Original original, long replyDigest, ItemResult result) {
         data.executing = false;
         scope.schedule(data.call);
         Objects.requireNonNullElse(deferredCalls.remove(data.call.key), Set.<CallState>of())
@@ -193,7 +193,7 @@ final class Executions {
                         .toArray());
     }
 
-    private static int getReplyDigest(CallData data) {
+    private static long getReplyDigest(CallData data) {
         return data.links.binding == null ? 0 : data.links.binding.originalReplyDigest();
     }
 

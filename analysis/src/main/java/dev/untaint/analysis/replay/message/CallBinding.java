@@ -24,7 +24,7 @@ public record CallBinding(
         boolean queryExpected,
         byte @Nullable [] input,
         byte @Nullable [] originalInput,
-        int originalReplyDigest,
+        long originalReplyDigest,
         StepOrder start,
         long sleepFloorMillis,
         long lastTimestamp) {

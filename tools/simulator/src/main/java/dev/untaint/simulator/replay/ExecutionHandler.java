@@ -28,7 +28,7 @@ public record ExecutionHandler(Execution execution) implements Handler {
         Context context = new Context(step);
         execution.resume(context);
         return switch (context.result) {
-            case StepResult.Return(byte[] output, var _) -> RecordConverter.convertReply(Outcome.OK, output);
+            case StepResult.Return end -> RecordConverter.convertReply(Outcome.OK, end.output());
             case StepResult.Fail(Outcome outcome, String message) ->
                 RecordConverter.convertReply(outcome, message.getBytes(StandardCharsets.UTF_8));
             case StepResult.Sleep(long millis) -> new StepEnd.Sleep(millis);
