@@ -18,7 +18,7 @@ paths:
         - $ref: '#/components/parameters/handler'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
-        - $ref: '#/components/parameters/group'
+        - $ref: '#/components/parameters/node_group'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/format'
@@ -58,7 +58,7 @@ paths:
         - $ref: '#/components/parameters/writes'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
-        - $ref: '#/components/parameters/group'
+        - $ref: '#/components/parameters/node_group'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/format'
@@ -584,7 +584,7 @@ paths:
   /v1/repairs/{id}/pinned-writes:
     get:
       tags: [Reports]
-      description: The removed requests' writes that a pin keeps.
+      description: The writes that a pin keeps, of the requests that the repair removes or marks.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - $ref: '#/components/parameters/service'
@@ -682,7 +682,7 @@ paths:
   /v1/repairs/{id}/external-calls:
     get:
       tags: [Reports]
-      description: What the removed requests have sent to services outside Untaint. It has no pages.
+      description: What the removed requests have sent to services outside Untaint, and what reruns no longer send. It has no pages.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - $ref: '#/components/parameters/service'
@@ -724,7 +724,7 @@ paths:
   /v1/repairs/{id}/expired-work:
     get:
       tags: [Reports]
-      description: The pending children and effects of expired requests that the selector concerns.
+      description: The pending children and effects of expired requests that the selector concerns, and those that the repair has stopped.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - $ref: '#/components/parameters/format'
@@ -759,7 +759,7 @@ paths:
         - $ref: '#/components/parameters/service'
         - $ref: '#/components/parameters/key'
         - $ref: '#/components/parameters/field'
-        - $ref: '#/components/parameters/group'
+        - $ref: '#/components/parameters/node_group'
       responses:
         '200':
           description: OK
@@ -1121,7 +1121,7 @@ paths:
       tags: [Cluster]
       description: Seals the history of every log group.
       parameters:
-        - $ref: '#/components/parameters/group'
+        - $ref: '#/components/parameters/node_group'
       responses:
         '200':
           description: OK
@@ -1393,7 +1393,8 @@ components:
     field: {name: field, in: query, schema: {type: string}}
     format: {name: format, in: query, schema: {enum: [jsonl, csv]}, description: The form of a stream.}
     from: {name: from, in: query, schema: {type: string}}
-    group: {name: group, in: query, schema: {type: integer}, description: 'One log group, for exporting in parallel.'}
+    group: {name: group, in: query, schema: {type: integer}, description: 'One log group, for exporting in parallel. If a row of the list needs several groups, group 0 has all rows.'}
+    node_group: {name: group, in: query, schema: {type: integer}, description: "One log group's part, in a form of its own. It needs the root token."}
     handler: {name: handler, in: query, schema: {type: string}, description: '`NAME` or `SERVICE/NAME`.'}
     key: {name: key, in: query, schema: {type: string}}
     key_slice: {name: key_slice, in: query, schema: {type: string}, description: '`I/N` keeps one of N disjoint sets of keys, from 0.'}
@@ -1643,7 +1644,7 @@ components:
     Exclusion:
       $ref: '#/components/schemas/IdLists'
       properties:
-        handlers: {type: array, items: {type: string}, description: 'Each `NAME` or `SERVICE/NAME`.'}
+        handlers: {type: array, items: {type: string}, description: 'Each `SERVICE/NAME`.'}
 
     Selector:
       description: 'admin-api.md has the rules.'
@@ -1945,7 +1946,7 @@ components:
       required: [input, root_request_id]
       properties:
         input: {}
-        root_request_id: {type: [string, 'null'], description: "The client's request from which it descends. Null below a child that a replay has added."}
+        root_request_id: {type: [string, 'null'], description: "The client's request from which it descends. Null if only an expired ancestor could tell."}
 
     Orphan:
       $ref: '#/components/schemas/Request'
@@ -2072,7 +2073,7 @@ components:
       type: object
       required: [chain, next_request_id]
       properties:
-        chain: {type: array, items: {$ref: '#/components/schemas/Link'}, description: It runs back to a marked request.}
+        chain: {type: array, items: {$ref: '#/components/schemas/Link'}, description: 'It runs back to a marked or a restored request. For a request that stays removed, it continues in the repair that has removed it.'}
         next_request_id: {type: [string, 'null'], description: 'Where the chain continues: after 100 links, or 1 s with the replay engine.'}
 
     SignOff:

@@ -69,6 +69,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [The summary of a plan](summary.md)
 - [Exact exposed queries](exposed-queries.md)
 - [Gaps in reports, and confirmations](report-gaps.md)
+- [One decision on whether a list is complete](list-completeness.md)
 - [Versions of worklist rows](worklist-versions.md)
 - [The slowest admin calls](admin-scans.md)
 - [The incident workflow](incident-workflow.md)

@@ -1,11 +1,13 @@
 # `marked-children` has no root for a child that a replay has added
 
-**Open. Found by** a model-written test of the [confirmation for marked children](range-marked-honest-timer.md).
+**Found by** a model-written test of the [confirmation for marked children](range-marked-honest-timer.md).
 
 **Symptom.** `root_request_id` is null for new, held and released children. The confirmation is still required, and excluding the root works once it is found through the parents.
 
 **Cause.** Only step records have an `Ancestry`. `AddedChild` and `GroupHistory.visitNewChildren` describe such a child from a revision or a release, which has none.
 
-**Fix.** None was tried, for lack of time. Either the revision records the root, or the list follows the parents across the log groups.
+**Fix.** The combining node follows the parents across the log groups, in batches (`RootSearch`). A root in each revision would have left the data of earlier releases without one.
 
-**Test.** `MarkedChildrenTest.childThatAnEarlierReplayAddedIsListedByItsRoot` is expected to fail.
+**Cost.** One lookup for each generation without an ancestry, up to 1,000. The root stays null if such an ancestor has expired.
+
+**Test.** `MarkedChildrenTest.childThatAnEarlierReplayAddedIsListedByItsRoot`.

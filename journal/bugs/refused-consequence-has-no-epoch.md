@@ -6,4 +6,9 @@
 
 **Cause.** `Admission.startCauseLookup` aborts the call before it has an id, and the header is written only with an id.
 
-**Open.** No fix was attempted, and the build has no test of it.
+**Fix.** The call gets its id just before the refusal. An earlier id would let a retried step skip the lookup of its cause. No record has that id.
+The simulator's `CauseInvariant` knew such a refusal by its missing id, and now knows it by its message. `refusalOfAConsequenceWhoseEmitHasOnlyMovedIsDetected` failed until it did.
+
+**Left.** While a stalled shard has no reserved ids, the refusal still has neither header.
+
+**Test.** `CauseTest.repairUndoesAConsequenceAndRefusesALateOneUntilItIsReverted`.

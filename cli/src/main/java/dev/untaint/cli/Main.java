@@ -13,6 +13,7 @@ import dev.untaint.cli.incident.RepairCommand;
 import dev.untaint.cli.incident.StateCommand;
 import dev.untaint.cli.incident.TokenCommand;
 import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.cli.terminal.UsageException;
 import dev.untaint.client.ApiException;
 import dev.untaint.launcher.LaunchException;
 import java.io.UncheckedIOException;
@@ -119,7 +120,7 @@ public final class Main {
                     .lines()
                     .map(TerminalText::escape)
                     .forEach(command.getErr()::println);
-            return CommandLine.ExitCode.SOFTWARE;
+            return failure instanceof UsageException ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
         }
         throw failure;
     }

@@ -23,7 +23,13 @@ class LauncherScriptTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"find, '', C.UTF-8", "repair, POSIX, C.UTF-8", "find, de_DE.ISO-8859-1, ''", "cluster, '', ''"})
+    @CsvSource({
+        "find, '', C.UTF-8",
+        "repair, POSIX, C.UTF-8",
+        "state, C, C.UTF-8",
+        "find, de_DE.ISO-8859-1, ''",
+        "cluster, '', ''"
+    })
     void replacesAnAsciiLocaleForIncidentCommands(
             String command, String locale, String expectedOverride, @TempDir Path root) throws Exception {
         Path libraryDirectory = Files.createDirectories(root.resolve("bin/lib"));

@@ -20,6 +20,8 @@ import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Starts, signals and stops the nodes of a cluster as detached processes on this machine. All state is in the cluster
@@ -36,6 +38,7 @@ public final class LocalCluster {
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final int MAX_CONCURRENT_PROBES = 256;
     /** Bounds the shards that start at once, so that each of a thousand JVMs still starts in seconds. */
     private static final int MAX_STARTING_SHARDS =
             Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
@@ -174,6 +177,23 @@ public final class LocalCluster {
             new NodeProcess(directory, node).find().ifPresent(process -> processes.put(node.name(), process));
         }
         return processes;
+    }
+
+    /**
+     * Returns by name the state of each selected node, which has no process on this machine. One that has been started
+     * here is not probed, since another cluster may have its port now.
+     */
+    public Map<String, String> probeNodes(Predicate<NodeConfig> selection) {
+        return clusterFile.nodes().stream()
+                .filter(selection)
+                .gather(Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_PROBES,
+                        node -> Map.entry(
+                                node.name(),
+                                new NodeProcess(directory, node).hasRunHere()
+                                        ? Readiness.STOPPED
+                                        : Readiness.probePort(node))))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private NodeProcess getProcess(String name) {

@@ -65,13 +65,21 @@ final class NodeProcess {
                         .equals(directory.getClusterFilePath().toRealPath());
     }
 
+    boolean hasRunHere() {
+        return Files.exists(node.pidFile()) || Files.exists(getLockFile());
+    }
+
+    private Path getLockFile() {
+        return Path.of(node.pidFile() + ".lock");
+    }
+
     /** Starts the node and returns its process, or throws if it is running. */
     ProcessHandle start(ClusterSpec spec) {
         Path logFile = directory.getLogFile(node.name());
         try {
             Files.createDirectories(logFile.getParent());
             Files.createDirectories(node.pidFile().getParent());
-            try (FileChannel lock = FileChannel.open(Path.of(node.pidFile() + ".lock"), CREATE, WRITE)) {
+            try (FileChannel lock = FileChannel.open(getLockFile(), CREATE, WRITE)) {
                 lock.lock();
                 find().ifPresent(process -> {
                     throw new LaunchException("node " + node.name() + " is already running with pid " + process.pid());

@@ -8,8 +8,12 @@ import dev.untaint.control.lineage.LogIds;
 import dev.untaint.server.LogNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -22,6 +26,8 @@ final class Readiness {
     /** The node is ready, but its log group may yet stop for a loss. */
     static final String UNCHECKED_ERROR = "the metadata group has yet to check the log";
 
+    static final String STOPPED = "stopped";
+
     private static final int TIMEOUT_MILLIS = 1_000;
 
     private final @Nullable SSLSocketFactory sockets;
@@ -31,6 +37,19 @@ final class Readiness {
                 .map(tls -> tls.createContext(null, Authority.LOG, Authority.SERVICE)
                         .getSocketFactory())
                 .orElse(null);
+    }
+
+    /** Returns {@code running}, {@code stopped} if the connection is refused, or else {@code unreachable}. */
+    static String probePort(NodeConfig node) {
+        URI url = node.getBaseUrl();
+        try (var socket = new Socket(Proxy.NO_PROXY)) {
+            socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), TIMEOUT_MILLIS);
+            return "running";
+        } catch (ConnectException _) {
+            return STOPPED;
+        } catch (IOException _) {
+            return "unreachable";
+        }
     }
 
     boolean isReady(NodeConfig node) {

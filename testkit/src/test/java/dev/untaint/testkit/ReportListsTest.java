@@ -133,6 +133,9 @@ class ReportListsTest {
                 assertThatThrownBy(() -> admin.getList("/v1/repairs/1/" + list))
                         .hasMessage("the records of repair 1 have expired (HTTP 410)");
             }
+            assertThat(admin.getList("/v1/repairs/1/worklist"))
+                    .as("an empty worklist outlasts the retention")
+                    .isEmpty();
             RepairStatus revert = scripts.cluster().repair(RepairRequest.revert("1"));
             assertThat(revert.isCancelled()).as("%s", revert).isTrue();
             assertThat(revert.getReason()).containsPattern("retention|expired");

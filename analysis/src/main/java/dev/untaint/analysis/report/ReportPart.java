@@ -9,6 +9,7 @@ import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.block.RowBlock;
 import dev.untaint.analysis.report.block.RowBlockWriter;
 import dev.untaint.analysis.report.change.ChangeScan;
+import dev.untaint.analysis.report.change.ExpiredWorkScan;
 import dev.untaint.analysis.report.change.ReconcilerChildren;
 import dev.untaint.analysis.report.exposed.ExposedScan;
 import dev.untaint.analysis.report.honest.HonestScan;
@@ -29,6 +30,7 @@ import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.topology.ShardInfo;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** What one log group contributes to a list, or to a section of the summary. */
 public enum ReportPart {
@@ -60,7 +62,9 @@ public enum ReportPart {
     EXTERNAL_CALLS,
     /** What says whether {@link #VIOLATIONS} can have all keys. */
     RECONCILER_CHILDREN,
-    MARKED_CHILDREN;
+    MARKED_CHILDREN,
+    /** The pending work of expired requests that a committed repair has stopped. */
+    EXPIRED_WORK;
 
     /** Returns whether the part reads much of the log, which may take far longer than the trace. */
     public boolean readsLog() {
@@ -69,7 +73,8 @@ public enum ReportPart {
                 || this == EXPOSED_COUNT
                 || this == ORPHANS
                 || this == MARKED_CHILDREN
-                || this == EXTERNAL_CALLS;
+                || this == EXTERNAL_CALLS
+                || this == EXPIRED_WORK;
     }
 
     /** Returns whether the part takes enough work to need threads of its own. */
@@ -90,68 +95,49 @@ public enum ReportPart {
             return;
         }
         try {
-            GroupClosure removed =
-                    source.closure().engineRun() == null ? source : RemovalFilter.selectRemoved(source, scan.memory());
-            if (this == LOST_REPLIES) {
-                LostReplyScan.listReplies(source, output);
-            } else if (this == ORPHANS) {
-                OrphanList.writePart(source, output);
-            } else if (this == MARKED_CHILDREN) {
-                MarkedChildList.writePart(source, output);
-            }
-            runScan(removed, removed.createScan(scan.tasks(), scan.memory()), shards, output);
-            if (this != MEMBER_IDS && source.mayHaveLostMemberSteps()) {
-                output.addBlock(new ReportBlock.Gap(
-                        "log group " + source.group() + " may have lost records of these requests"));
-            }
-            if (source.hasExpired()) {
-                output.addBlock(new ReportBlock.Expiry(source.closure().repairId()));
-            }
+            runScan(source, scan, shards, output);
+            PartCoverage.writeGaps(this, source, output);
         } catch (MemoryBudgetException error) {
             output.addBlock(new ReportBlock.Refusal("log group " + source.group() + ": " + error.getMessage()));
         }
     }
 
-    private void runScan(GroupClosure source, ClosureScan scan, ShardAccess shards, PartOutput output) {
+    private void runScan(GroupClosure source, ClosureScan wholeScan, ShardAccess shards, PartOutput output) {
+        GroupClosure removed =
+                source.closure().engineRun() == null ? source : RemovalFilter.selectRemoved(source, wholeScan.memory());
+        ClosureScan scan = removed.createScan(wholeScan.tasks(), wholeScan.memory());
+        Consumer<Set<RowBlock.Kind>> listChanges = kinds -> new ChangeScan(removed, scan, shards, kinds, output).run();
+        Consumer<Set<RowBlock.Kind>> listHonestWork = kinds -> new HonestScan(removed, scan, kinds, output).run();
         switch (this) {
-            case MEMBER_IDS -> listMemberIds(source, output.createWriter());
-            case MEMBERS, UNDONE -> {
-                new MemberScan(source.group(), scan, this == UNDONE, output).run();
-                reportExpiredSteps(source, output);
-            }
-            case LOST_REPLIES, ORPHANS, MARKED_CHILDREN -> {} // They need the whole closure.
+            case MEMBER_IDS -> listMemberIds(removed, output.createWriter());
+            case MEMBERS, UNDONE -> new MemberScan(source.group(), scan, this == UNDONE, output).run();
+            case LOST_REPLIES -> LostReplyScan.listReplies(source, output);
+            case ORPHANS -> OrphanList.writePart(source, output);
+            case MARKED_CHILDREN -> MarkedChildList.writePart(source, output);
             case RECONCILER_CHILDREN -> {} // It needs no members.
             case CORRUPTED_KEYS -> LostReplyScan.listCorruptedKeys(scan, output);
-            case EXTERNAL_CALLS -> {
-                ExternalCallScan.listCalls(scan, output);
-                reportExpiredSteps(source, output);
-            }
+            case EXTERNAL_CALLS -> ExternalCallScan.listCalls(source, scan, output);
+            case EXPIRED_WORK -> ExpiredWorkScan.listStoppedWork(source, shards, output);
             case TIMED_OUT -> listTimedOut(source, shards, output);
-            case CHANGES -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.CHANGE), output).run();
-            case EFFECTS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.EFFECT), output).run();
-            case VIOLATIONS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.VIOLATION), output).run();
-            case PREVIEW -> new ChangeScan(source, scan, shards, ChangeScan.SUMMARY_KINDS, output).run();
-            case REPLAYED -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.REPLAYED), output).run();
-            case RESPONSES -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.RESPONSE), output).run();
-            case STOPPED -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.STOPPED), output).run();
-            case PINNED_WRITES ->
-                new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.PINNED_WRITE), output).run();
-            case MOVED -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.MOVED), output).run();
-            case NEW_CHILDREN -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.NEW_CHILD), output).run();
+            case CHANGES -> listChanges.accept(Set.of(RowBlock.Kind.CHANGE));
+            case EFFECTS -> listChanges.accept(Set.of(RowBlock.Kind.EFFECT));
+            case VIOLATIONS -> listChanges.accept(Set.of(RowBlock.Kind.VIOLATION));
+            case PREVIEW -> listChanges.accept(ChangeScan.SUMMARY_KINDS);
+            case REPLAYED -> listHonestWork.accept(Set.of(RowBlock.Kind.REPLAYED));
+            case RESPONSES -> listHonestWork.accept(Set.of(RowBlock.Kind.RESPONSE));
+            case STOPPED -> listHonestWork.accept(Set.of(RowBlock.Kind.STOPPED));
+            case PINNED_WRITES -> listHonestWork.accept(Set.of(RowBlock.Kind.PINNED_WRITE));
+            case MOVED -> listHonestWork.accept(Set.of(RowBlock.Kind.MOVED));
+            case NEW_CHILDREN -> listHonestWork.accept(Set.of(RowBlock.Kind.NEW_CHILD));
             case HONEST -> {
-                new HonestScan(source.group(), scan, HonestScan.SUMMARY_KINDS, output).run();
+                listHonestWork.accept(HonestScan.SUMMARY_KINDS);
                 shards.listResubmittableHandlers()
                         .forEach((shard, names) ->
                                 output.addBlock(new ReportBlock.ResubmittableHandlers(shard.service(), names)));
             }
-            case EXPOSED, EXPOSED_COUNT -> new ExposedScan(source.group(), scan, shards, output).run(this == EXPOSED);
-        }
-    }
-
-    private static void reportExpiredSteps(GroupClosure source, PartOutput output) {
-        if (!source.hasAllMemberSteps()) {
-            output.addBlock(
-                    new ReportBlock.Gap("records of the oldest requests have expired in log group " + source.group()));
+            // The absence of a restored request has corrupted values too.
+            case EXPOSED, EXPOSED_COUNT ->
+                new ExposedScan(source.group(), wholeScan, shards, output).run(this == EXPOSED);
         }
     }
 

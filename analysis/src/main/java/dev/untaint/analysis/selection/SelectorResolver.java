@@ -117,8 +117,13 @@ public final class SelectorResolver {
                             .filter(id -> !finder.isUndone(id)
                                     && Objects.requireNonNull(matches.get(id)).rootCall() == null)));
         }
-        long excludedCount = matches.size() - (long) matchedIds.length;
+        // A released child matches under its own id, and under that with which it was held.
+        LongSet heldIds = findHeldIds(Stream.concat(matches.values().stream(), included.values().stream()));
+        long excludedCount = streamIds(matches)
+                .filter(id -> excludedIds.contains(id) && !heldIds.contains(id))
+                .count();
         long[] selectedIds = LongStream.concat(Arrays.stream(matchedIds), streamIds(included))
+                .filter(id -> !heldIds.contains(id))
                 .sorted()
                 .distinct()
                 .toArray();
@@ -154,6 +159,12 @@ public final class SelectorResolver {
                 unknownIds,
                 unknownTraceIds,
                 List.copyOf(warnings));
+    }
+
+    private static LongSet findHeldIds(Stream<FoundRequest> requests) {
+        return LongOpenHashSet.toSet(requests.map(FoundRequest::request)
+                .filter(request -> request.getHeldId() != request.id())
+                .mapToLong(RequestInfo::getHeldId));
     }
 
     /** Without a start, the child of a sender from before the default one also matches by its ancestors. */

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -94,10 +95,14 @@ public final class ClusterCommand extends GrowthCommands {
     void printStatus(@Mixin DirectoryOption directory) throws InterruptedException {
         LocalCluster cluster = directory.openCluster();
         Map<String, ProcessHandle> processes = cluster.findProcesses();
+        Map<String, String> states = cluster.probeNodes(node -> !processes.containsKey(node.name()));
         Table table = new Table("NODE", "PID", "URL");
         for (NodeConfig node : cluster.getClusterFile().nodes()) {
             ProcessHandle process = processes.get(node.name());
-            table.addRow(node.name(), process == null ? "stopped" : String.valueOf(process.pid()), node.getBaseUrl());
+            table.addRow(
+                    node.name(),
+                    process == null ? Objects.requireNonNull(states.get(node.name())) : String.valueOf(process.pid()),
+                    node.getBaseUrl());
         }
         table.print(getOut());
         ClusterFile file = cluster.getClusterFile();

@@ -1,6 +1,7 @@
 package dev.untaint.cli.cluster;
 
 import dev.untaint.cli.connection.DirectoryOption;
+import dev.untaint.cli.terminal.UsageException;
 import dev.untaint.launcher.CertificateIssuer;
 import dev.untaint.launcher.ClusterDirectory;
 import java.io.PrintWriter;
@@ -45,8 +46,7 @@ public final class TlsCommand {
         CertificateIssuer.RotationStep step = Stream.of(CertificateIssuer.RotationStep.values())
                 .filter(candidate -> candidate.name().equalsIgnoreCase(stepName))
                 .findAny()
-                .orElseThrow(
-                        () -> new IllegalArgumentException("STEP must be trust, issue or retire, but is " + stepName));
+                .orElseThrow(() -> new UsageException("STEP must be trust, issue or retire, but is " + stepName));
         printFiles(CertificateIssuer.rotateAuthorities(
                 ClusterDirectory.open(directory.path).readClusterFile(), step, Instant.now()));
     }

@@ -2,6 +2,7 @@ package dev.untaint.cli.incident;
 
 import dev.untaint.cli.terminal.StepText;
 import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.cli.terminal.UsageException;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Query;
 import java.io.PrintWriter;
@@ -62,7 +63,7 @@ final class ExplainCommand implements Callable<Integer> {
                         .add("field", subject.field.get(2));
         int remainingCount = Objects.requireNonNullElse(limit, options.json ? Integer.MAX_VALUE : DEFAULT_MAX_LINKS);
         if (remainingCount < 1) {
-            throw new IllegalArgumentException("--limit must be at least 1, but is " + limit);
+            throw new UsageException("--limit must be at least 1, but is " + limit);
         }
         try (AdminClient admin = options.createAdminClient()) {
             while (true) {

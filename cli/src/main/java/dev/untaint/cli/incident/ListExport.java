@@ -3,6 +3,7 @@ package dev.untaint.cli.incident;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Query;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,24 +26,38 @@ import java.util.function.UnaryOperator;
 
 /** Copies a whole list from the server to a file or to the terminal, in bounded memory. */
 final class ListExport {
+    private static final int MAX_HEADER_BYTES = 4 << 10;
+
     private ListExport() {}
 
-    /**
-     * The file appears only once it has all rows, and only its owner can read it, since rows hold users' data.
-     *
-     * @return false, after a warning, if the server says that the list may lack rows
-     */
-    static boolean writeFile(ConnectionOptions options, AdminClient admin, String path, Path file)
+    /** {@code isComplete} is false, after a warning, if the server says that the list may lack rows. */
+    record Result(boolean isComplete, boolean hasRows) {}
+
+    static boolean isCsv(Path file) {
+        return file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
+    }
+
+    /** The file appears only once it has all rows, and only its owner can read it, since rows hold users' data. */
+    static Result writeFile(ConnectionOptions options, AdminClient admin, String path, Path file)
             throws InterruptedException {
-        boolean csv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
         HttpResponse<InputStream> response = admin.openListResponse(
-                new Query(path).add("format", csv ? "csv" : null).toString());
-        try (InputStream rows = response.body()) {
+                new Query(path).add("format", isCsv(file) ? "csv" : null).toString());
+        try (InputStream rows = new BufferedInputStream(response.body())) {
+            boolean hasRows = peekRow(rows, isCsv(file));
             options.printNote("Wrote %,d bytes to %s.".formatted(copyToFile(rows, file), file));
-            return checkComplete(options, path, findIncompleteReasons(response));
+            return new Result(checkComplete(options, path, findIncompleteReasons(response)), hasRows);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot export to " + file + ": " + e, e);
         }
+    }
+
+    /** Returns whether {@code rows} has a byte after its header line, if any, and consumes nothing. */
+    private static boolean peekRow(InputStream rows, boolean hasHeader) throws IOException {
+        rows.mark(MAX_HEADER_BYTES);
+        byte[] start = rows.readNBytes(MAX_HEADER_BYTES);
+        rows.reset();
+        int headerBytes = hasHeader ? new String(start, StandardCharsets.ISO_8859_1).indexOf('\n') + 1 : 0;
+        return start.length > headerBytes;
     }
 
     /** A rename would replace a FIFO, a device or a symbolic link, so those are written in place. */
@@ -63,7 +78,7 @@ final class ListExport {
         }
     }
 
-    /** Prints each line after {@code convert}. The result is that of {@link #writeFile}. */
+    /** Prints each line after {@code convert}. Returns {@link Result#isComplete}. */
     static boolean printLines(ConnectionOptions options, AdminClient admin, String path, UnaryOperator<String> convert)
             throws InterruptedException {
         PrintWriter out = options.getOut();

@@ -1,5 +1,6 @@
 package dev.untaint.cli.incident;
 
+import dev.untaint.cli.terminal.UsageException;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.client.Query;
@@ -29,11 +30,10 @@ final class ListOptions {
     boolean printList(ConnectionOptions options, AdminClient admin, String path, Consumer<List<JsonNode>> printer)
             throws InterruptedException {
         if (limit < 1) {
-            throw new IllegalArgumentException("--limit must be at least 1, but is " + limit);
+            throw new UsageException("--limit must be at least 1, but is " + limit);
         }
         if (output != null) {
-            ListExport.writeFile(options, admin, path, output);
-            return true;
+            return ListExport.writeFile(options, admin, path, output).hasRows();
         }
         List<JsonNode> rows = readRows(admin, path);
         if (!rows.isEmpty()) {

@@ -147,16 +147,7 @@ public final class RepairCommand {
             }
             boolean complete = true;
             if (options.json) {
-                for (String list : List.of(
-                        "requests",
-                        "changes",
-                        "effects",
-                        "violations",
-                        "responses",
-                        "stopped",
-                        "moved",
-                        "new-children",
-                        "pinned-writes")) {
+                for (String list : ExportCommand.REPORT_LISTS) {
                     complete &= ListExport.printLines(
                             options,
                             admin,

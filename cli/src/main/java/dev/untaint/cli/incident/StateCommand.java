@@ -1,5 +1,6 @@
 package dev.untaint.cli.incident;
 
+import dev.untaint.cli.terminal.UsageException;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.client.Query;
@@ -55,6 +56,10 @@ public final class StateCommand {
             @Option(names = "--prefix", paramLabel = "TEXT", description = "Of the keys.") @Nullable String prefix,
             @Option(names = "--output", paramLabel = "FILE", description = "Default: stdout.") @Nullable Path output)
             throws InterruptedException {
+        if (output != null && ListExport.isCsv(output)) {
+            throw new UsageException(
+                    "state export writes only JSON Lines, so --output must not end in .csv, but is " + output);
+        }
         try (AdminClient admin = options.createAdminClient()) {
             String cursor =
                     admin.readChanges(service, "now").path("next_cursor").asString();

@@ -1,5 +1,6 @@
 package dev.untaint.cli.selector;
 
+import dev.untaint.cli.terminal.UsageException;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.client.Selector;
@@ -85,8 +86,7 @@ public final class SelectorOptions {
         addIds(admin, excludeFiles, excludedRequestIds, excludedTraceIds);
         boolean including = !includedRequestIds.isEmpty() || !includedTraceIds.isEmpty();
         if (terms.principal == null && requestIds.isEmpty() && traceIds.isEmpty() && !including) {
-            throw new IllegalArgumentException(
-                    "select commands with --principal, --ids-file, --request-id or --trace-id");
+            throw new UsageException("select commands with --principal, --ids-file, --request-id or --trace-id");
         }
         boolean excluding = !excludedRequestIds.isEmpty() || !excludedTraceIds.isEmpty() || !excludedHandlers.isEmpty();
         TimeRange range = terms.times.parseRange(admin);

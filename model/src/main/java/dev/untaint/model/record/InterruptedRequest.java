@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param input only of a request that an old resubmission has left, since it has to be run by hand
  */
 public record InterruptedRequest(ChildSummary request, String reason, byte @Nullable [] input) {
+    /** Reports recognize a dropped child by this text, so it is part of the format. */
+    public static final String DROP_REASON =
+            "a repair has dropped it, but its sender is past the retention and keeps its writes";
+
     /** Decodes an entry of the store, which has no reason if a {@link StreamRecord.SendInterrupted} wrote it. */
     public static InterruptedRequest decode(byte[] value) {
         ByteReader reader = new ByteReader(value);

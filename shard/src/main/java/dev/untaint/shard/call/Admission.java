@@ -247,10 +247,7 @@ public final class Admission {
                         call.key,
                         call.handler,
                         StreamRecord.MissedCommand.limitInput(call.input)));
-                session.stream.awaitDurable(
-                        position,
-                        () -> parts.runner.abort(
-                                call, Outcome.REQUEST_UNDONE, "a repair has undone or changed its cause, " + effect));
+                session.stream.awaitDurable(position, () -> refuseConsequence(call, effect));
             } else if (cause.epoch() < parts.repair.lookups.getExpiredEpoch()) {
                 parts.runner.abort(
                         call,
@@ -261,6 +258,14 @@ public final class Admission {
                 retryStep(call);
             }
         });
+    }
+
+    /** The id is assigned only now, since a call that has one is not looked up again. */
+    private void refuseConsequence(Call call, String effect) {
+        if (!call.hasEnded()) {
+            assignId(call, context.getMonotonicMillis());
+            parts.runner.abort(call, Outcome.REQUEST_UNDONE, "a repair has undone or changed its cause, " + effect);
+        }
     }
 
     private void onLookedUp(Call call, Verdict verdict, int lookupEpoch) {

@@ -2,6 +2,7 @@ package dev.untaint.shard.outbox;
 
 import dev.untaint.model.codec.MalformedDataException;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.InterruptedRequest;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.selector.RequestOrigin;
@@ -33,8 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
     /** Why a child with {@link OutboxHost.Verdict#DROPPED} is listed as interrupted. */
-    public static final String DROP_REASON =
-            "a repair has dropped it, but its sender is past the retention and keeps its writes";
+    public static final String DROP_REASON = InterruptedRequest.DROP_REASON;
 
     private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
 

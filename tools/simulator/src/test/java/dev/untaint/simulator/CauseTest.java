@@ -55,7 +55,12 @@ class CauseTest {
 
         long repairId = scenario.runRepair(kind, FORGER);
         assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
-        assertThat(consume(cause)).isEqualTo(Outcome.REQUEST_UNDONE);
+        ClientRequest late = startConsequence(cause);
+        assertThat(scenario.waitForOutcome(late)).isEqualTo(Outcome.REQUEST_UNDONE);
+        assertThat(late.getResponse().requestId())
+                .as("the id, without which there is no epoch header")
+                .isPositive();
+        assertThat(late.getResponse().epoch()).isOne();
 
         scenario.runRepair(RepairKind.REVERT, repairId);
         assertThat(scenario.readField(B)).isEqualTo(CREDIT);

@@ -13,7 +13,6 @@ import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.member.MarkedChildList;
 import dev.untaint.control.coordinator.Repair;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
@@ -131,7 +130,6 @@ class MarkedChildrenTest {
     }
 
     @Test
-    @ExpectedFailure(message = "root of the new child")
     void childThatAnEarlierReplayAddedIsListedByItsRoot() throws Exception {
         scenario.runCommand(FORGER, A, set(-1));
         long rootId = setTimer(GUARD, sendChild(B, 0, add(1_000)));
@@ -235,6 +233,8 @@ class MarkedChildrenTest {
         List<FoundRequest> children = new ArrayList<>();
         MarkedChildList.forEachLine(
                 reports.readPart(ReportPart.MARKED_CHILDREN, state.getEpoch(), true),
+                new SimulatedReports(state, true),
+                reports::encodeRow,
                 SimulatedReports.createMemory(),
                 line -> children.add(((ReportRow.MarkedChild) reports.decodeRow(line)).request()));
         assertThat(scenario.getSimulation()

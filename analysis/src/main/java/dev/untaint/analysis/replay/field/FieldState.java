@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * costs only the nodes that it affects, up to the end of the engine's time window.
  */
 public final class FieldState extends FoldTask {
+    private static final int MAX_SEARCHED_NODES = 256;
+
     static final int BYTES = 400;
 
     /** A record has the serial 0, and any other step a positive one. */
@@ -559,6 +561,21 @@ public final class FieldState extends FoldTask {
         long sourceId = node.changesWrites ? node.requestId : entry == null ? Ids.NONE : entry.sourceId();
         return new DirtyValue(
                 recorded, result.value, sourceId, result.uncertain, lostOperation, inChain, result.subsetRange);
+    }
+
+    /** Returns a node before {@code site} whose writes this repair changes: the last if it is near, else the first. */
+    @Nullable FieldNode findChangeBefore(StepSite site) {
+        if (changedNodeCount == 0 || !firstChange.isBefore(site.order())) {
+            return null;
+        }
+        FieldNode node = nodes.findFloor(site.order(), site.getSerial());
+        for (int count = 0; node != null && count < MAX_SEARCHED_NODES; count++, node = node.previous) {
+            if (node.changesWrites && node.order.isBefore(site.order())) {
+                return node;
+            }
+        }
+        FieldNode first = nodes.findCeiling(firstChange);
+        return first != null && first.changesWrites ? first : null;
     }
 
     @Nullable FieldNode findNode(StepSite site) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one key in the corrected history. Its calls put their steps here. One thread uses it at a time. */
@@ -144,6 +145,29 @@ public final class KeyFields {
 
     /** Returns a field in which {@code placed} would see a difference, or null. The step need not be in the overlay. */
     public @Nullable FieldDifference findDifference(PlacedStep placed) {
+        FieldDifference found = compareStep(placed);
+        return found == null || found.sourceId != Ids.NONE || scope.context.replays
+                ? found
+                : new FieldDifference(
+                        found.field, found.recorded, found.corrected, findRemovedWriter(found.field, placed.site()));
+    }
+
+    /**
+     * Returns the cause of a removal. No dirty value carries the source of a write that an earlier replay has added,
+     * since the store lacked it until that replay's compensation. An empty {@code field} stands for all.
+     */
+    private long findRemovedWriter(String field, StepSite site) {
+        FieldNode last = null;
+        for (FieldState state : field.isEmpty()
+                ? fields.values()
+                : Stream.ofNullable(fields.get(field)).toList()) {
+            FieldNode node = state.findChangeBefore(site);
+            last = last == null || (node != null && last.order.isBefore(node.order)) ? node : last;
+        }
+        return last == null ? Ids.NONE : last.requestId;
+    }
+
+    private @Nullable FieldDifference compareStep(PlacedStep placed) {
         StepSite site = placed.site();
         boolean isInBase = !site.owner().isRevised();
         for (Map.Entry<String, StepAccesses.FieldAccess> entry :

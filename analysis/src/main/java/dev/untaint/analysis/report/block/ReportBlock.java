@@ -5,6 +5,7 @@ import dev.untaint.analysis.report.scan.ReportException;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.repair.Finding;
+import dev.untaint.model.selector.FoundRequest;
 import dev.untaint.model.topology.ShardInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +25,7 @@ public sealed interface ReportBlock
                 ReportBlock.ExposedIds,
                 ReportBlock.ResubmittableHandlers,
                 ReportBlock.EffectFindings,
+                ReportBlock.ChildWithoutRoot,
                 ReportBlock.Gap,
                 ReportBlock.Expiry,
                 ReportBlock.Refusal {
@@ -77,6 +79,10 @@ public sealed interface ReportBlock
     /** How a plan changes the findings about the effects of some keys. */
     @Tag(20)
     record EffectFindings(List<Finding> findings) implements ReportBlock {}
+
+    /** A marked child request whose record does not name the client's request from which it descends. */
+    @Tag(21)
+    record ChildWithoutRoot(FoundRequest child) implements ReportBlock {}
 
     /** Reads a part to its end, or throws the error that ends it. */
     static void readAll(InputStream input, Consumer<ReportBlock> sink) throws IOException {

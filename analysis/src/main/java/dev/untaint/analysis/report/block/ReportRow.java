@@ -1,5 +1,6 @@
 package dev.untaint.analysis.report.block;
 
+import dev.untaint.model.record.ChildSummary;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
@@ -12,6 +13,7 @@ import dev.untaint.model.replay.CallChanges;
 import dev.untaint.model.replay.HandlerVersion;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.selector.FoundRequest;
+import dev.untaint.model.topology.ShardInfo;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +116,17 @@ public sealed interface ReportRow {
             String service,
             StreamRecord.Step step,
             @Nullable RecordedOutput response) implements ReportRow {}
+
+    /** A waiting child of an expired request, which the repair has dropped from the outbox of {@code shard}. */
+    record StoppedChild(ShardInfo shard, ChildSummary child) implements ReportRow {}
+
+    /** A pending effect of an expired request, which the repair has cancelled. An attempted one has no key. */
+    record StoppedEffect(
+            ShardInfo shard,
+            long requestId,
+            long effectId,
+            @Nullable String key,
+            String type) implements ReportRow {}
 
     record TimedOut(long requestId, String service) implements ReportRow {}
 }

@@ -70,7 +70,9 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         /** Child requests whose send is recorded. Has ids, but no lines. */
         SENT_CHILD,
         /** Child requests whose end is recorded. Has ids, but no lines. */
-        ENDED_CHILD
+        ENDED_CHILD,
+        /** Says that the group may no longer have the revisions of stopped requests. Has no lines. */
+        EXPIRED_REVISIONS
     }
 
     /** What all rows of a block have in common. */

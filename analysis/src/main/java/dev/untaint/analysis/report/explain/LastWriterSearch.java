@@ -16,7 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Finds the last member of a closure that wrote a field. It reads the field's newest writes first, and beyond a limit
@@ -33,9 +33,10 @@ final class LastWriterSearch {
     private final String key;
     private final String field;
     private final byte[] keyBytes;
-    private final LongPredicate isCandidate;
+    private final Predicate<StreamRecord.Step> isCandidate;
     private final long endOffset;
     private long writerId = Ids.NONE;
+    private long writerTimestamp;
     private int scannedCount;
 
     LastWriterSearch(GroupClosure source, String service, String key, String field) {
@@ -44,13 +45,18 @@ final class LastWriterSearch {
                 service,
                 key,
                 field,
-                source.closure()::contains,
+                step -> source.closure().contains(step.request().id()),
                 source.closure().endOffset());
     }
 
-    /** Searches before {@code endOffset} for the requests that {@code isCandidate} accepts, instead of the members. */
+    /** Searches before {@code endOffset} for the steps that {@code isCandidate} accepts, instead of the members. */
     LastWriterSearch(
-            GroupClosure source, String service, String key, String field, LongPredicate isCandidate, long endOffset) {
+            GroupClosure source,
+            String service,
+            String key,
+            String field,
+            Predicate<StreamRecord.Step> isCandidate,
+            long endOffset) {
         this.endOffset = endOffset;
         this.isCandidate = isCandidate;
         this.source = source;
@@ -76,6 +82,10 @@ final class LastWriterSearch {
             searchMembers();
         }
         return writerId;
+    }
+
+    long getWriterTimestamp() {
+        return writerTimestamp;
     }
 
     /** Batches with later ids come first, because each writer that is found narrows the range for the others. */
@@ -104,7 +114,8 @@ final class LastWriterSearch {
                 && step.ops().stream()
                         .anyMatch(op ->
                                 op instanceof Op.Write write && write.field().equals(field))
-                && isCandidate.test(step.request().id())) {
+                && isCandidate.test(step)) {
+            writerTimestamp = step.timestamp();
             writerId = step.request().id();
             return true;
         }

@@ -9,11 +9,16 @@ import dev.untaint.analysis.report.block.RowBlockWriter;
 import dev.untaint.analysis.report.revision.RevisedKey;
 import dev.untaint.analysis.report.revision.RevisionScan;
 import dev.untaint.analysis.report.scan.ClosureScan;
+import dev.untaint.analysis.report.scan.GroupClosure;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.EngineRun;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.replay.CallChanges;
@@ -24,6 +29,7 @@ import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.selector.FoundRequest;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -45,14 +51,14 @@ public final class HonestScan {
             Kind.PIN_CANDIDATE,
             Kind.NEW_CHILD);
 
-    private final int group;
+    private final GroupClosure source;
     private final ClosureScan scan;
     private final Set<Kind> kinds;
     private final PartOutput output;
 
-    /** The closure of {@code scan} must lack the restored requests. */
-    public HonestScan(int group, ClosureScan scan, Set<Kind> kinds, PartOutput output) {
-        this.group = group;
+    /** The closure of {@code source} and {@code scan} must lack the restored requests. */
+    public HonestScan(GroupClosure source, ClosureScan scan, Set<Kind> kinds, PartOutput output) {
+        this.source = source;
         this.scan = scan;
         this.kinds = EnumSet.copyOf(kinds);
         this.output = output;
@@ -66,11 +72,23 @@ public final class HonestScan {
                 writer.flush();
             });
         }
-        if (kinds.contains(Kind.STOPPED) && group == 0 && scan.closure().engineRun() != null) {
+        if (kinds.contains(Kind.STOPPED)
+                && source.group() == 0
+                && scan.closure().engineRun() != null) {
             listStoppedIds();
         }
+        if (kinds.contains(Kind.STOPPED) && source.mayLackRevisions()) {
+            RowBlockWriter writer = output.createWriter();
+            writer.addRequestId(Category.of(Kind.EXPIRED_REVISIONS), Ids.NONE);
+            writer.flush();
+        }
         if (kinds.contains(Kind.PINNED_WRITE) && !scan.closure().pins().isEmpty()) {
-            scan.tasks().forEachMemberBatch(scan.closure(), this::listPinnedWrites);
+            scan.tasks().forEachMemberBatch(scan.closure(), members -> listPinnedWrites(scan.closure(), members));
+            EngineRun run = scan.closure().engineRun();
+            for (Closure earlier :
+                    run != null && run.kind().hasTarget() ? List.<Closure>of() : scan.earlierClosures()) {
+                scan.tasks().forEachMemberBatch(earlier.withoutEmits(), members -> listPinnedWrites(earlier, members));
+            }
         }
     }
 
@@ -183,7 +201,9 @@ public final class HonestScan {
         writer.flush();
     }
 
-    private void listPinnedWrites(MemberBatch members) {
+    /** Lists the writes of the requests that {@code closure} has removed. Of an earlier one, only those marked now. */
+    private void listPinnedWrites(Closure closure, MemberBatch members) {
+        boolean isEarlier = closure.epoch() < scan.closure().epoch();
         Set<Pin> pins = Set.copyOf(scan.closure().pins());
         RowBlockWriter writer = output.createWriter();
         HistoryReader log = scan.history().createReader();
@@ -195,9 +215,12 @@ public final class HonestScan {
                     ((StreamRecord.Step) projection.decode()).ops().stream().anyMatch(isPinned)
                             ? log.read(offset)
                             : null;
-            if (record != null && record.decode() instanceof StreamRecord.Step step) {
+            if (record != null
+                    && record.decode() instanceof StreamRecord.Step step
+                    && (!isEarlier || isMarkedAfterRemoval(closure, step.request()))) {
                 long cause = members.getCause(members.indexOf(step.request().id()));
-                boolean marked = cause == MemberBatch.MARKED
+                boolean marked = isEarlier
+                        || cause == MemberBatch.MARKED
                         || (cause == MemberBatch.RETAINED
                                 && scan.closure().selector().matches(step.request()));
                 step.ops().stream()
@@ -210,5 +233,13 @@ public final class HonestScan {
             }
         });
         writer.flush();
+    }
+
+    private boolean isMarkedAfterRemoval(Closure earlier, RequestInfo request) {
+        Closure removal = Closure.findRemoval(scan.earlierClosures(), request.id());
+        return removal != null
+                && removal.epoch() == earlier.epoch()
+                && !scan.closure().contains(request.id())
+                && scan.closure().selector().matches(request);
     }
 }

@@ -24,6 +24,7 @@ public final class StoppedList {
         return sink -> {
             List<RowBlock> idBlocks = new ArrayList<>();
             long[] idBytes = {0};
+            boolean[] mayLackRevisions = {false};
             try (BudgetedIdSet listedIds = new BudgetedIdSet(memory);
                     ReportMemory.Allocation allocation = memory.createAllocation()) {
                 blocks.forEachBlock(block -> {
@@ -31,6 +32,9 @@ public final class StoppedList {
                         idBlocks.add(rows);
                         idBytes[0] += (long) Long.BYTES * rows.requestIds().length;
                         allocation.growTo(idBytes[0]);
+                        return;
+                    } else if (block instanceof RowBlock rows && rows.getKind() == RowBlock.Kind.EXPIRED_REVISIONS) {
+                        mayLackRevisions[0] = true;
                         return;
                     } else if (block instanceof RowBlock rows && rows.getKind() == RowBlock.Kind.STOPPED) {
                         Arrays.stream(rows.requestIds()).forEach(listedIds::add);
@@ -40,6 +44,8 @@ public final class StoppedList {
                 RowBlockWriter writer = new PartOutput(encoder, sink).createWriter();
                 // An id can be in several blocks, and RECORD_INCOMPLETE is only the default reason.
                 idBlocks.sort(Comparator.comparing(block -> getReason(block) == StopReason.RECORD_INCOMPLETE));
+                // The list is incomplete then, and the default would replace an expired reason with a false one.
+                idBlocks.removeIf(block -> mayLackRevisions[0] && getReason(block) == StopReason.RECORD_INCOMPLETE);
                 for (RowBlock block : idBlocks) {
                     StopReason reason = getReason(block);
                     for (long id : block.requestIds()) {

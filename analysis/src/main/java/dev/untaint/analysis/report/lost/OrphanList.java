@@ -57,13 +57,10 @@ public final class OrphanList {
             return true;
         });
         writer.flush();
-        if (history.getStartOffset() > 0 && history.findFirstOffset(fromMillis) == 0) {
-            output.addBlock(new ReportBlock.Gap("sends may have expired in log group " + source.group()));
-        }
     }
 
     /** A repair also covers the lost repairs that it computes again. */
-    private static long findStartMillis(GroupClosure source) {
+    public static long findStartMillis(GroupClosure source) {
         EngineRun run = source.closure().engineRun();
         return source.earlierClosures().stream()
                 .filter(closure -> run != null && run.recomputedEpochs().contains(closure.epoch()))

@@ -9,6 +9,7 @@ import dev.untaint.analysis.report.scan.BudgetedIdSet;
 import dev.untaint.analysis.report.scan.GroupClosure;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.analysis.selection.RequestSource;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
@@ -30,7 +31,12 @@ public final class MarkedChildList {
         var history = new GroupHistory(source.history(), source.topology(), closures, 0);
         RowBlockWriter writer = output.createWriter();
         Consumer<FoundRequest> addIfSenderIsKept = found -> {
-            if (!source.isRemoved(found.request().parentId())) {
+            if (source.isRemoved(found.request().parentId())) {
+                return;
+            }
+            if (found.ancestry().findRootId() == Ids.NONE) {
+                output.addBlock(new ReportBlock.ChildWithoutRoot(found));
+            } else {
                 writer.addRequest(
                         RowBlock.Category.of(RowBlock.Kind.PLAIN), found.getId(), new ReportRow.MarkedChild(found));
             }
@@ -80,11 +86,27 @@ public final class MarkedChildList {
         }
     }
 
-    /** Passes one line for each child in {@code blocks}, the parts of all groups, to {@code sink}. */
-    public static void forEachLine(ReportBlock.Source blocks, ReportMemory memory, Consumer<byte[]> sink)
+    /**
+     * Passes one line for each child in {@code blocks}, the parts of all groups, to {@code sink}. It reads them twice,
+     * since only one of a child's rows may have its root.
+     */
+    public static void forEachLine(
+            ReportBlock.Source blocks,
+            RequestSource requests,
+            ReportRow.Encoder encoder,
+            ReportMemory memory,
+            Consumer<byte[]> sink)
             throws Exception {
         try (BudgetedIdSet listedIds = new BudgetedIdSet(memory)) {
             blocks.forEachRowBlock(block -> block.forEachLine(index -> listedIds.add(block.requestIds()[index]), sink));
+            var batch =
+                    new RootSearch(requests, child -> sink.accept(encoder.encodeRow(new ReportRow.MarkedChild(child))));
+            blocks.forEachBlock(block -> {
+                if (block instanceof ReportBlock.ChildWithoutRoot(FoundRequest child) && listedIds.add(child.getId())) {
+                    batch.addChild(child);
+                }
+            });
+            batch.flush();
         }
     }
 }

@@ -3,10 +3,12 @@ package dev.untaint.analysis.report.scan;
 import dev.untaint.analysis.history.GroupView;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.EngineRun;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
@@ -74,10 +76,31 @@ public record GroupClosure(
         return committed && repairOffset < history.getStartOffset();
     }
 
-    /** Returns whether the history still has every step of the members. Ask this after a scan too. */
-    public boolean hasAllMemberSteps() {
-        long firstMemberMillis = closure.findFirstMemberMillis();
-        return history.getStartOffset() == 0 || history.findFirstOffset(firstMemberMillis) > 0;
+    /** Returns whether no record from {@code timeMillis} on has expired. Ask this after a scan too. */
+    public boolean hasRecordsFrom(long timeMillis) {
+        return history.getStartOffset() == 0 || timeMillis == Long.MAX_VALUE || history.findFirstOffset(timeMillis) > 0;
+    }
+
+    /** Returns a time before which the repair did not exist. A resubmit or a revert has no selector. */
+    public long findEarliestCreationMillis() {
+        EngineRun run = closure.engineRun();
+        long millis = earlierClosures.stream()
+                .filter(earlier -> run != null && earlier.repairId() == run.targetRepairId())
+                .mapToLong(Closure::cutoverMillis)
+                .reduce(closure.selector().getEndMillis(), Math::max);
+        return Math.min(millis, committed ? closure.cutoverMillis() : millis) - Timestamps.MAX_SKEW_MILLIS;
+    }
+
+    /** Returns a time before which the closure has no revision. Each commit restarts the runs of all plans. */
+    private long findRunStartMillis() {
+        return earlierClosures.stream()
+                .mapToLong(earlier -> earlier.cutoverMillis() - Timestamps.MAX_SKEW_MILLIS)
+                .reduce(findEarliestCreationMillis(), Math::max);
+    }
+
+    /** Revisions are written during the trace, so they expire before the commit does. An open plan keeps them. */
+    public boolean mayLackRevisions() {
+        return committed && closure.engineRun() != null && !hasRecordsFrom(findRunStartMillis());
     }
 
     /** Returns whether steps of the members may be among the entries that this group has lost. */

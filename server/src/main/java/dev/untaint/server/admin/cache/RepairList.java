@@ -69,6 +69,24 @@ public enum RepairList {
         return this == REQUESTS ? ReportPart.MEMBERS : ReportPart.valueOf(name());
     }
 
+    /** Returns whether a row depends on the parts of several log groups. */
+    public boolean needsAllGroups() {
+        return switch (this) {
+            case EXPOSED, UNDONE, STOPPED, LOST_REPLIES, ORPHANS, MARKED_CHILDREN -> true;
+            case REQUESTS,
+                    CHANGES,
+                    EFFECTS,
+                    VIOLATIONS,
+                    REPLAYED,
+                    RESPONSES,
+                    PINNED_WRITES,
+                    MOVED,
+                    NEW_CHILDREN,
+                    EXTERNAL_CALLS,
+                    TIMED_OUT -> false;
+        };
+    }
+
     public List<String> getColumns() {
         return List.of(columns.split(" "));
     }

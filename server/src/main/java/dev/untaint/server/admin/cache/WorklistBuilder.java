@@ -145,8 +145,7 @@ public final class WorklistBuilder {
     }
 
     WorklistSection build() throws Exception {
-        boolean hasExpired = !addRepairEffects();
-        if (hasExpired) {
+        if (!addRepairEffects()) {
             mergePart(EXPIRED_PART).forEachRow(this::addRetainedRow);
         }
         mergePart(HELD_PART).forEachRow(this::addHeldRow);
@@ -166,9 +165,7 @@ public final class WorklistBuilder {
                 .forEach(early -> worklist.addEvent(early.effectId, early.event));
         flagAmbiguousRows();
         allocation.close();
-        if (hasExpired && rows.getRowCount() == 0) {
-            throw ReportException.createExpired(subject.repairId());
-        }
+
         Map<Integer, Long> repairIdsByEpoch = new HashMap<>();
         epochsByRepairId.forEach((repairId, epoch) -> repairIdsByEpoch.put(epoch, repairId));
         return new WorklistSection(worklist, rows, gaps, repairIdsByEpoch);

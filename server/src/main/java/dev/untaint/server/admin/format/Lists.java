@@ -56,9 +56,9 @@ public final class Lists {
     }
 
     public static boolean isCsv(Context context) {
-        String format = Objects.requireNonNullElse(context.queryParam("format"), "json");
-        if (!List.of("json", "csv").contains(format)) {
-            throw ApiException.createInvalid("format must be json or csv, but is " + format);
+        String format = Objects.requireNonNullElse(context.queryParam("format"), "jsonl");
+        if (!List.of("json", "jsonl", "csv").contains(format)) {
+            throw ApiException.createInvalid("format must be jsonl or csv, but is " + format);
         }
         return format.equals("csv");
     }

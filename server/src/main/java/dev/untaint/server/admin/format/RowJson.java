@@ -167,6 +167,8 @@ public final class RowJson {
                                 "root_request_id",
                                 Json.formatRequestId(request.ancestry().findRootId()));
             case ReportRow.ExternalCall call -> createExternalCallRow(call);
+            case ReportRow.StoppedChild stopped -> ExpiredWorkRows.convertChild(stopped);
+            case ReportRow.StoppedEffect stopped -> ExpiredWorkRows.convertEffect(stopped);
             case ReportRow.TimedOut(long requestId, String service) ->
                 createRequestRow(requestId).put("service", service);
         };

@@ -1,5 +1,11 @@
 package dev.untaint.server.admin.report;
 
+import dev.untaint.analysis.report.ReportPart;
+import dev.untaint.analysis.report.block.ReportBlock;
+import dev.untaint.analysis.report.block.ReportGaps;
+import dev.untaint.analysis.report.scan.BudgetedIdSet;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.selector.Match;
 import dev.untaint.model.selector.Selector;
@@ -7,12 +13,16 @@ import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.message.InspectionMessage.ExpiredWork;
 import dev.untaint.protocol.message.InspectionMessage.ExpiredWorkPage;
 import dev.untaint.protocol.message.InspectionMessage.ListExpiredWork;
+import dev.untaint.server.admin.cache.SpooledBlocks;
+import dev.untaint.server.admin.format.ExpiredWorkRows;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.scan.GroupReportEndpoints;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Duration;
@@ -22,18 +32,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Lists the pending child requests and effects of expired requests that a repair's selector stops, and those on which
- * it cannot decide. No closure has them, so the shards' outboxes are the source.
+ * it cannot decide. No closure has them. The outboxes have what is pending, and the log what a commit has stopped.
  */
 public final class ExpiredWorkEndpoint {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_CONCURRENT_SHARDS = 64;
-    private static final List<String> COLUMNS = List.of(
-            "kind", "decision", "request_id", "effect_id", "principal", "service", "key", "name", "due_at", "shard");
+    private static final String LIST_NAME = "expired-work";
 
     private final AdminServices services;
 
@@ -43,29 +53,56 @@ public final class ExpiredWorkEndpoint {
 
     public void register(RoutesConfig routes) {
         routes.get(
-                "/v1/repairs/{id}/expired-work",
+                "/v1/repairs/{id}/" + LIST_NAME,
                 services.routing().onCoordinator(LeaderClient.LONG_TIMEOUT, this::listWork),
                 QueryCheck.accept("format"));
     }
 
     private void listWork(Context context) throws Exception {
-        Selector selector = services.local()
-                .getStatus(Parameters.getRepairId(context))
-                .repair()
-                .selector();
-        List<ShardInfo> shards =
-                selector.hasDefaultStart() ? services.getTopology().getShards() : List.of();
-        Lists.stream(context, COLUMNS, sink -> {
-            for (boolean listsEffects : List.of(false, true)) {
-                var scan = new Scan(services, selector, listsEffects, sink);
-                shards.stream()
-                        .gather(Gatherers.windowFixed(MAX_CONCURRENT_SHARDS))
-                        .forEach(scan::writeRows);
-            }
-        });
+        long repairId = Parameters.getRepairId(context);
+        Repair repair = services.local().getStatus(repairId).repair();
+        boolean committed = repair.findCommit() != null;
+        ReportBlock.Source stoppedWork = committed
+                ? ReportEndpoints.requireStableRepair(
+                        services.leaders(),
+                        GroupReportEndpoints.mergeParts(services.groups(), repairId, ReportPart.EXPIRED_WORK),
+                        repairId,
+                        LIST_NAME,
+                        true)
+                : _ -> {};
+        ReportGaps gaps = new ReportGaps();
+        try (SpooledBlocks blocks = SpooledBlocks.readAll(
+                        gaps.extractFrom(stoppedWork), services.replicas().getDataDirectory());
+                ReportMemory memory = services.createReportMemory();
+                var listedIds = new BudgetedIdSet(memory)) {
+            RowJson.setGapHeaders(context, gaps);
+            Lists.stream(context, RowJson.addGapColumn(ExpiredWorkRows.COLUMNS, gaps), output -> {
+                Consumer<ObjectNode> sink = row -> output.accept(gaps.isEmpty() ? row : RowJson.markIncomplete(row));
+                blocks.forEachRowBlock(block -> block.forEachLine(
+                        index -> listedIds.add(block.requestIds()[index]), line -> sink.accept(Json.parseRow(line))));
+                listPendingWork(repair.selector(), listedIds::contains, sink);
+                if (!committed && services.local().getStatus(repairId).repair().findCommit() != null) {
+                    throw ReportEndpoints.createCommitConflict(repairId);
+                }
+            });
+        }
     }
 
-    private record Scan(AdminServices services, Selector selector, boolean listsEffects, Consumer<ObjectNode> sink) {
+    private void listPendingWork(Selector selector, LongPredicate isListed, Consumer<ObjectNode> sink) {
+        List<ShardInfo> shards =
+                selector.hasDefaultStart() ? services.getTopology().getShards() : List.of();
+        for (boolean listsEffects : List.of(false, true)) {
+            var scan = new Scan(services, selector, listsEffects, isListed, sink);
+            shards.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_SHARDS)).forEach(scan::writeRows);
+        }
+    }
+
+    private record Scan(
+            AdminServices services,
+            Selector selector,
+            boolean listsEffects,
+            LongPredicate isListed,
+            Consumer<ObjectNode> sink) {
         void writeRows(List<ShardInfo> shards) {
             Map<ShardInfo, CompletableFuture<Optional<ExpiredWorkPage>>> firstPages = new LinkedHashMap<>();
             shards.forEach(shard -> firstPages.put(shard, requestPage(shard, Ids.NONE)));
@@ -81,14 +118,20 @@ public final class ExpiredWorkEndpoint {
                 }
                 page = requestPage(shard, page.get().nextAfterId()).join();
             }
-            sink.accept(createRow(shard, "shard_unavailable"));
+            sink.accept(ExpiredWorkRows.createRow(shard, listsEffects, "shard_unavailable"));
         }
 
         private void writeRow(ShardInfo shard, ExpiredWork work) {
             Match match = selector.matches(work.origin());
             // A repair cancels no effect that is emitted after its selector's end.
-            if (match != Match.NO && (!listsEffects || Ids.getTimeMillis(work.effectId()) <= selector.getEndMillis())) {
-                sink.accept(createRow(shard, match == Match.YES ? "stop" : "undecided")
+            if (match != Match.NO
+                    && !isListed.test(
+                            listsEffects
+                                    ? work.effectId()
+                                    : work.origin().request().id())
+                    && (!listsEffects || Ids.getTimeMillis(work.effectId()) <= selector.getEndMillis())) {
+                sink.accept(ExpiredWorkRows.createRow(
+                                shard, listsEffects, match == Match.YES ? ExpiredWorkRows.STOP_DECISION : "undecided")
                         .put(
                                 "request_id",
                                 Ids.formatRequestId(work.origin().request().id()))
@@ -99,13 +142,6 @@ public final class ExpiredWorkEndpoint {
                         .put("name", work.name())
                         .put("due_at", Json.formatTime(work.dueMillis())));
             }
-        }
-
-        private ObjectNode createRow(ShardInfo shard, String decision) {
-            return Json.createObject()
-                    .put("kind", listsEffects ? "effect" : "child")
-                    .put("decision", decision)
-                    .put("shard", shard.getName());
         }
 
         private CompletableFuture<Optional<ExpiredWorkPage>> requestPage(ShardInfo shard, long afterId) {

@@ -140,7 +140,7 @@ public final class ExplainEndpoint {
 
     private void listCandidates(Context context) throws Exception {
         CauseChain chain = Json.readBody(context, CauseChain.class);
-        GroupClosure source = readReplayable(context);
+        GroupClosure source = readReplayable(services, context);
         try (ReportMemory memory = services.createReportMemory()) {
             LinkSearch search = new LinkSearch(source.createScan(new ScanTasks(null), memory));
             context.res().flushBuffer(); // The caller tries another replica if the headers are late.
@@ -164,16 +164,17 @@ public final class ExplainEndpoint {
                 HistoryJson.describeOp(services.getTopology(), link.write()));
     }
 
-    private GroupClosure readReplayable(Context context) {
+    /** Throws 410 if a link of a chain may have expired. */
+    static GroupClosure readReplayable(AdminServices services, Context context) {
         GroupClosure source = services.readClosure(context);
-        if (!source.isReplayable()) {
+        if (!source.isReplayable() || source.mayLackRevisions()) {
             throw ReportException.createExpired(source.closure().repairId());
         }
         return source;
     }
 
     private void findChain(Context context) {
-        GroupClosure source = readReplayable(context);
+        GroupClosure source = readReplayable(services, context);
         String requestText = context.queryParam("request_id");
         Json.respond(
                 context,

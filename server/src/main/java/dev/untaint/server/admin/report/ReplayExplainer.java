@@ -23,6 +23,8 @@ import dev.untaint.server.admin.scan.GroupReportEndpoints;
 import dev.untaint.server.admin.search.Lookups;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,7 +45,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class ReplayExplainer {
     private static final String FINDING_PART = "difference";
     private static final String WRITER_PART = "writer";
+    private static final String ALL_KEYS_PARAMETER = "all_keys";
     private static final int MAX_LINKS = 100;
+    private static final int MAX_EARLIER_LINKS = 10 * MAX_LINKS;
 
     /** Each link reads all revisions of the request's keys, so a chain along a hot key ends early. */
     private static final Duration MAX_DURATION = Duration.ofSeconds(1);
@@ -64,7 +68,7 @@ final class ReplayExplainer {
 
     private record Stop(String reason, int pass) {}
 
-    private record Explanation(@Nullable String nextRequestId, List<Link> chain) {}
+    private record Explanation(@Nullable String nextRequestId, List<JsonNode> chain) {}
 
     /** A difference that another request has caused. */
     private record Candidate(
@@ -74,16 +78,31 @@ final class ReplayExplainer {
             long sourceId,
             @Nullable Via via) {}
 
-    /** What one group knows of a request: its {@link Closure#findCause}, and the row of its root call. */
+    /**
+     * What one group knows of a request: its {@link Closure#findCause}, and the row of its root call.
+     *
+     * @param removalId the earlier repair by which it was removed before this one, or 0
+     */
     private record Finding(
             long cause,
+            long removalId,
             boolean revised,
             @Nullable ObjectNode root,
             @Nullable Stop stop,
             @Nullable Candidate first) {
+        boolean isChanged() {
+            return cause != Closure.NO_CAUSE || revised;
+        }
+
+        /** Returns whether the request's first difference may be in a call that a replay has added. */
+        boolean needsSource() {
+            return first == null && (cause == MemberBatch.STOPPED || (cause == Closure.NO_CAUSE && revised));
+        }
+
         Finding merge(Finding other) {
             return new Finding(
                     Math.max(cause, other.cause),
+                    Math.max(removalId, other.removalId),
                     revised || other.revised,
                     root == null ? other.root : root,
                     stop == null ? other.stop : stop,
@@ -122,15 +141,21 @@ final class ReplayExplainer {
                                         LeaderClient.LONG_TIMEOUT));
         long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
         Set<Long> visitedIds = new HashSet<>();
-        List<Link> chain = new ArrayList<>();
+        List<JsonNode> chain = new ArrayList<>();
         while (id != Ids.NONE
                 && chain.size() < MAX_LINKS
                 && (chain.isEmpty() || System.nanoTime() - deadlineNanos < 0)) {
             // Two requests that interleave can each see the other's write.
-            Link link = visitedIds.add(id) ? findLink(repairId, id) : null;
-            id = link == null ? Ids.NONE : Ids.parseRequestId(Objects.requireNonNullElse(link.causeRequestId, ""));
-            if (link != null) {
-                chain.add(link);
+            Finding finding = visitedIds.add(id) ? readFinding(repairId, id) : null;
+            if (finding == null || !finding.isChanged()) {
+                id = Ids.NONE;
+            } else if (finding.needsSource() && finding.removalId != 0) {
+                id = appendEarlierChain(repairId, finding, id, chain);
+                break;
+            } else {
+                Link link = createLink(finding, id);
+                chain.add(Json.MAPPER.valueToTree(link));
+                id = Ids.parseRequestId(Objects.requireNonNullElse(link.causeRequestId, ""));
             }
         }
         if (chain.isEmpty()) {
@@ -140,16 +165,47 @@ final class ReplayExplainer {
         Json.respond(context, new Explanation(Json.formatRequestId(id), chain));
     }
 
-    private @Nullable Link findLink(long repairId, long requestId) throws InterruptedException {
-        String id = Ids.formatRequestId(requestId);
-        String target = GroupReportEndpoints.getPath(repairId, FINDING_PART) + "?request_id=" + id;
-        Finding finding = services.groups().getFromAll(target, Finding.class, LeaderClient.LONG_TIMEOUT).stream()
+    /**
+     * A request that stays removed sees only what an earlier repair has changed, so that repair has its chain. Returns
+     * where that continues, which must be a request that {@code repairId} can explain.
+     */
+    private long appendEarlierChain(long repairId, Finding finding, long requestId, List<JsonNode> chain)
+            throws IOException, InterruptedException {
+        int firstIndex = chain.size();
+        long id = requestId;
+        do {
+            String target = "/v1/repairs/" + finding.removalId + "/explain?request_id=" + Ids.formatRequestId(id);
+            try (InputStream body =
+                    services.leaders().get(LeaderClient.COORDINATOR, target, LeaderClient.LONG_TIMEOUT)) {
+                JsonNode earlier = Json.MAPPER.readTree(body);
+                for (JsonNode link : earlier.path("chain")) {
+                    chain.add(link.asObject().put("result", link.path("result").asString("removed")));
+                }
+                id = Json.getRequestId(earlier, "next_request_id");
+            }
+        } while (id != Ids.NONE
+                && chain.size() < MAX_EARLIER_LINKS
+                && !readFinding(repairId, id, false).isChanged());
+        chain.get(firstIndex).asObject().set("stop", Json.MAPPER.valueToTree(finding.stop));
+        return id;
+    }
+
+    private Finding readFinding(long repairId, long requestId) throws InterruptedException {
+        Finding finding = readFinding(repairId, requestId, Ids.isDerived(requestId));
+        return finding.needsSource() && !Ids.isDerived(requestId) ? readFinding(repairId, requestId, true) : finding;
+    }
+
+    private Finding readFinding(long repairId, long requestId, boolean searchesAllKeys) throws InterruptedException {
+        String target = GroupReportEndpoints.getPath(repairId, FINDING_PART) + "?request_id="
+                + Ids.formatRequestId(requestId) + "&" + ALL_KEYS_PARAMETER + "=" + searchesAllKeys;
+        return services.groups().getFromAll(target, Finding.class, LeaderClient.LONG_TIMEOUT).stream()
                 .reduce(Finding::merge)
                 .orElseThrow();
+    }
+
+    private Link createLink(Finding finding, long requestId) throws InterruptedException {
+        String id = Ids.formatRequestId(requestId);
         long cause = finding.cause == MemberBatch.DROPPED ? Closure.NO_CAUSE : finding.cause;
-        if (finding.cause == Closure.NO_CAUSE && !finding.revised) {
-            return null;
-        }
         ObjectNode request = new Lookups(services.groups())
                 .describeRequests(List.of(id), false)
                 .getOrDefault(
@@ -168,9 +224,9 @@ final class ReplayExplainer {
                         && (first == null || first.kind == Difference.Kind.INPUT || cause == parentId))) {
             return new Link(request, result, "sent", Json.formatRequestId(parentId), null, finding.stop);
         }
-        long sourceId = first != null && first.sourceId != Ids.NONE
+        long sourceId = first != null
                 ? first.sourceId
-                : MemberBatch.isRequestId(cause) ? cause : Ids.NONE;
+                : MemberBatch.isRequestId(cause) && cause != requestId ? cause : Ids.NONE;
         boolean isCaused = via == null && sourceId != Ids.NONE && sourceId == RequestRows.getEmitterId(request);
         return new Link(
                 request, result, isCaused ? "caused" : "read", Json.formatRequestId(sourceId), via, finding.stop);
@@ -178,11 +234,23 @@ final class ReplayExplainer {
 
     private void sendFinding(Context context) {
         long requestId = Parameters.parseRequestId(Parameters.require(context, "request_id"));
-        GroupClosure source = services.readClosure(context);
-        Finding[] finding = {new Finding(source.closure().findCause(requestId), false, null, null, null)};
+        GroupClosure source = ExplainEndpoint.readReplayable(services, context);
+        Closure removal = Closure.findRemoval(source.earlierClosures(), requestId);
+        Finding[] finding = {
+            new Finding(
+                    source.closure().findCause(requestId),
+                    removal == null ? 0 : removal.repairId(),
+                    false,
+                    null,
+                    null,
+                    null)
+        };
         try (ReportMemory memory = services.createReportMemory()) {
             new DifferenceSearch(source, memory)
-                    .forEachCall(requestId, call -> finding[0] = finding[0].merge(createFinding(call)));
+                    .forEachCall(
+                            requestId,
+                            Parameters.isTrue(context, ALL_KEYS_PARAMETER),
+                            call -> finding[0] = finding[0].merge(createFinding(call)));
         }
         Json.respond(context, finding[0]);
     }
@@ -201,12 +269,10 @@ final class ReplayExplainer {
                         false)
                 : null;
         Difference difference = found.difference();
-        if (difference == null
-                || difference.sourceId() == call.request().id()
-                || (difference.kind() == Difference.Kind.INPUT && !call.path().isEmpty())) {
-            return new Finding(Closure.NO_CAUSE, true, root, stop, null);
+        if (difference == null || !found.hasSource()) {
+            return new Finding(Closure.NO_CAUSE, 0, true, root, stop, null);
         }
-        Via via = difference.kind() != Difference.Kind.FIELD
+        Via via = difference.field().isEmpty()
                 ? null
                 : new Via(
                         found.service(),
@@ -219,6 +285,7 @@ final class ReplayExplainer {
                 : 0;
         return new Finding(
                 Closure.NO_CAUSE,
+                0,
                 true,
                 root,
                 stop,
@@ -229,7 +296,7 @@ final class ReplayExplainer {
         try (ReportMemory memory = services.createReportMemory()) {
             Json.respond(
                     context,
-                    new DifferenceSearch(services.readClosure(context), memory)
+                    new DifferenceSearch(ExplainEndpoint.readReplayable(services, context), memory)
                             .findWriter(
                                     Parameters.require(context, "service"),
                                     Parameters.require(context, "key"),

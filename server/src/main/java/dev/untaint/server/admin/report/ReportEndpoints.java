@@ -162,14 +162,18 @@ public final class ReportEndpoints {
     private void streamList(Context context, RepairList list) throws Exception {
         long repairId = Parameters.getRepairId(context);
         boolean needsRows = needsRows(context, list);
+        boolean isGroupCall = Routing.isGroupCall(context);
+        if (isGroupCall
+                && list.needsAllGroups()
+                && !routing.selectGroups(context).test(0)) {
+            // Group 0 exports the whole list, so that the exports of all groups together have each row once.
+            requireClosure(leaders, repairId);
+            RowJson.setGapHeaders(context, new ReportGaps());
+            writeLines(context, _ -> {});
+            return;
+        }
         // No group alone can describe the members, so one group's part of the requests has only their ids.
-        boolean isGroupPart = !needsRows
-                && Routing.isGroupCall(context)
-                && list != RepairList.EXPOSED
-                && list != RepairList.LOST_REPLIES
-                && list != RepairList.ORPHANS
-                && list != RepairList.MARKED_CHILDREN
-                && list != RepairList.UNDONE;
+        boolean isGroupPart = isGroupCall && !list.needsAllGroups();
         boolean hasMembers = list == RepairList.UNDONE || (list == RepairList.REQUESTS && !isGroupPart);
         ReportPart part = list == RepairList.REQUESTS && !hasMembers ? ReportPart.MEMBER_IDS : list.getPart();
         ReportBlock.Source parts = groups.mergeBlocks(
@@ -186,7 +190,12 @@ public final class ReportEndpoints {
         }
         ReportGaps gaps = new ReportGaps();
         try (SpooledBlocks blocks = SpooledBlocks.readAll(
-                        gaps.extractFrom(requireStableRepair(parts, repairId, list)),
+                        gaps.extractFrom(requireStableRepair(
+                                leaders,
+                                parts,
+                                repairId,
+                                list.getPath(),
+                                list != RepairList.REQUESTS && list != RepairList.UNDONE)),
                         services.replicas().getDataDirectory());
                 ReportMemory memory = services.createReportMemory()) {
             AuditEndpoints.recordExport(leaders, context, repairId, list.getPath());
@@ -199,7 +208,7 @@ public final class ReportEndpoints {
                 } else if (list == RepairList.ORPHANS) {
                     OrphanList.forEachLine(blocks, memory, sink);
                 } else if (list == RepairList.MARKED_CHILDREN) {
-                    MarkedChildList.forEachLine(blocks, memory, sink);
+                    MarkedChildList.forEachLine(blocks, new Lookups(groups), RowJson::encodeRow, memory, sink);
                 } else if (hasMembers) {
                     boolean withInputs = list == RepairList.UNDONE;
                     new MemberList(
@@ -223,10 +232,11 @@ public final class ReportEndpoints {
     }
 
     /** Returns {@code parts}, which fail with 503 if they would show a part of the commit as the whole. */
-    private ReportBlock.Source requireStableRepair(ReportBlock.Source parts, long repairId, RepairList list) {
+    static ReportBlock.Source requireStableRepair(
+            LeaderClient leaders, ReportBlock.Source parts, long repairId, String listName, boolean needsSweep) {
         return sink -> {
             JsonNode status = requireClosure(leaders, repairId);
-            boolean needsSweep = list != RepairList.REQUESTS && list != RepairList.UNDONE;
+
             while (needsSweep
                     && status.path("sweeping").asBoolean()
                     && status.path("blocked_on").isEmpty()) {
@@ -237,13 +247,17 @@ public final class ReportEndpoints {
             if (committed && needsSweep && (!status.hasNonNull("done_at") || status.has("sweeping"))) {
                 throw ApiException.createUnavailable(
                         "repair %d has committed; its list %s is incomplete until it is done and swept; blocked on %s"
-                                .formatted(repairId, list.getPath(), status.path("blocked_on")));
+                                .formatted(repairId, listName, status.path("blocked_on")));
             }
             parts.forEachBlock(sink);
             if (!committed && requireClosure(leaders, repairId).hasNonNull("epoch")) {
-                throw ApiException.createUnavailable("repair " + repairId + " committed while its list was computed");
+                throw createCommitConflict(repairId);
             }
         };
+    }
+
+    static ApiException createCommitConflict(long repairId) {
+        return ApiException.createUnavailable("repair " + repairId + " committed while its list was computed");
     }
 
     private static LineSource markIncomplete(LineSource lines, ReportGaps gaps) {

@@ -39,7 +39,8 @@ public final class AccessControl {
     private static final List<String> READ_ONLY_PATHS = List.of(ID_FILES_PATH, SELECTIONS_PATH);
 
     private static final Pattern PUBLIC_GROUP_PATH =
-            Pattern.compile("/v1/(history(/replica)?(/offsets|/page)?|groups/\\d+/accept-loss)/?");
+            Pattern.compile("/v1/(history(/replica)?(/offsets|/page)?|groups/\\d+/accept-loss|status|throughput"
+                    + "|repairs/[^/]+/(?!explain)[a-z-]+)/?");
 
     /** RFC 9110, 11.4. */
     private static final Pattern SCHEME_FORMAT = Pattern.compile("^(?i)bearer +");

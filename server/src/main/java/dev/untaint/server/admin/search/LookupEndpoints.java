@@ -33,6 +33,7 @@ public final class LookupEndpoints {
     static final String COVERED_FROM_PATH = AccessControl.INTERNAL_PATH + "covered-from";
     static final String UNRECORDED_PATH = AccessControl.INTERNAL_PATH + "shards-with-unrecorded-commands";
     static final String ANCESTRY_MEMBER = "ancestry";
+    static final String HELD_ID_MEMBER = "held_id";
     static final int MAX_REQUEST_STEPS = 1_000;
 
     private final AdminServices services;
@@ -85,7 +86,9 @@ public final class LookupEndpoints {
                     json,
                     isResolution
                             ? row.put(
-                                    ANCESTRY_MEMBER, Codecs.get(Ancestry.class).encode(found.ancestry()))
+                                            ANCESTRY_MEMBER,
+                                            Codecs.get(Ancestry.class).encode(found.ancestry()))
+                                    .put(HELD_ID_MEMBER, found.request().getHeldId())
                             : row);
         });
     }

@@ -6,6 +6,8 @@ import dev.untaint.analysis.selection.RequestSource;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.Rerun;
 import dev.untaint.model.selector.FoundRequest;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.server.admin.format.ApiException;
@@ -118,8 +120,13 @@ public record Lookups(GroupCalls groups) implements RequestSource {
     private static FoundRequest parseWithAncestry(ObjectNode row) {
         FoundRequest found = RequestRows.parseRow(row);
         byte[] ancestry = row.path(LookupEndpoints.ANCESTRY_MEMBER).binaryValue();
+        RequestInfo request = found.request();
+        long heldId = row.path(LookupEndpoints.HELD_ID_MEMBER).asLong();
+        Rerun release = heldId == request.id() ? null : Rerun.createRedelivery(1, heldId, heldId, request.id(), 0);
         return new FoundRequest(
-                found.request(), found.rootCall(), Codecs.get(Ancestry.class).decode(ancestry));
+                new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId(), release),
+                found.rootCall(),
+                Codecs.get(Ancestry.class).decode(ancestry));
     }
 
     private static Selector createSelector(List<String> requestIds) {

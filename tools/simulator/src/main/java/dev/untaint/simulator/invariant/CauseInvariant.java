@@ -8,6 +8,7 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -72,7 +73,8 @@ final class CauseInvariant implements Invariant {
     private static boolean isRefusedForCause(ClientRequest request) {
         return request.getEndTimestamp() != DurableState.NEVER
                 && request.getResponse().output().outcome() == Outcome.REQUEST_UNDONE
-                && request.getResponse().requestId() == Ids.NONE;
+                && new String(request.getResponse().output().body(), StandardCharsets.UTF_8)
+                        .contains("changed its cause");
     }
 
     private static void checkFirstStep(

@@ -7,9 +7,11 @@ import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.explain.DifferenceSearch;
 import dev.untaint.analysis.report.honest.HonestSummary;
 import dev.untaint.analysis.report.honest.StoppedList;
+import dev.untaint.analysis.report.scan.GroupClosure;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.RepairKind;
@@ -36,6 +38,12 @@ class ReplayReportsTest {
                 .isGreaterThan(SEED_COUNT);
     }
 
+    /** The engine names a field that differs only from the original. The difference is in a {@code get_all}. */
+    @Test
+    void findsTheSourceOfAGetAllThatDiffersFromAnEarlierReplay() {
+        assertThat(checkSeed(40)).isPositive();
+    }
+
     /** Returns the number of replayed requests. */
     private static long checkSeed(long seed) {
         RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, true, null);
@@ -51,6 +59,7 @@ class ReplayReportsTest {
             if (commit != null && commit.counts().replay() != null) {
                 try {
                     checkChanges(state, commit.epoch());
+                    checkCauses(state, commit.epoch());
                     keptCount += checkRequests(state, commit, repair.kind());
                 } catch (AssertionError | Exception error) {
                     throw new AssertionError(
@@ -74,6 +83,40 @@ class ReplayReportsTest {
                     .as("the writer of %s", change)
                     .isNotEqualTo(Ids.NONE);
         }
+    }
+
+    /** Each request that is rerun or removed for what it has read names another one as its cause. */
+    private static void checkCauses(DurableState state, int epoch) throws Exception {
+        SimulatedReports reports = new SimulatedReports(state);
+        GroupClosure source = reports.readClosure(0, epoch, true);
+        List<Long> ids = new ArrayList<>();
+        listRows(reports, ReportPart.REPLAYED, epoch, true)
+                .forEach(row -> ids.add(((ReportRow.Replayed) row).request().getId()));
+        listRows(reports, ReportPart.MEMBER_IDS, epoch, true)
+                .forEach(row -> ids.add(((ReportRow.MemberId) row).requestId()));
+        for (long id : ids) {
+            long cause = source.findCause(id);
+            assertThat(cause).as("the cause of %d", id).isNotEqualTo(id);
+            List<DifferenceSearch.KeyCall> calls = listCalls(state, epoch, id);
+            // A child request follows its sender, and one that stays removed follows the earlier repair.
+            boolean needsSource = (cause == Closure.NO_CAUSE || cause == MemberBatch.STOPPED)
+                    && Closure.findRemoval(source.earlierClosures(), id) == null
+                    && calls.stream().allMatch(call -> call.call().request().parentId() == Ids.NONE);
+            if (needsSource && !calls.isEmpty()) {
+                assertThat(calls).as("the calls of %d", id).anyMatch(DifferenceSearch.KeyCall::hasSource);
+            }
+        }
+    }
+
+    private static List<DifferenceSearch.KeyCall> listCalls(DurableState state, int epoch, long requestId) {
+        List<DifferenceSearch.KeyCall> calls = new ArrayList<>();
+        for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
+            new DifferenceSearch(
+                            new SimulatedReports(state).readClosure(group, epoch, true),
+                            SimulatedReports.createMemory())
+                    .forEachCall(requestId, true, calls::add);
+        }
+        return calls;
     }
 
     private static List<ReportRow> listRows(SimulatedReports reports, ReportPart part, int epoch, boolean committed)

@@ -41,11 +41,18 @@ import org.jspecify.annotations.Nullable;
 /** Runs selections and reports on the durable state of a finished run, in place of the admin server and its RPC. */
 public final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluation {
     private final DurableState state;
+    private final boolean searchesRepairs;
 
     /** A row's line is its index. */
     private final List<ReportRow> rows = new ArrayList<>();
 
     public SimulatedReports(DurableState state) {
+        this(state, false);
+    }
+
+    /** With {@code searchesRepairs}, a search also finds what the committed repairs have added and undone. */
+    public SimulatedReports(DurableState state, boolean searchesRepairs) {
+        this.searchesRepairs = searchesRepairs;
         this.state = state;
     }
 
@@ -54,7 +61,7 @@ public final class SimulatedReports implements RequestSource, ShardAccess, Shard
     }
 
     GroupHistory openHistory(int group) {
-        return openHistory(group, false);
+        return openHistory(group, searchesRepairs);
     }
 
     private GroupHistory openHistory(int group, boolean knowsRepairs) {
@@ -108,7 +115,7 @@ public final class SimulatedReports implements RequestSource, ShardAccess, Shard
         return rows.get(Integer.parseInt(new String(line, StandardCharsets.UTF_8)));
     }
 
-    private byte[] encodeRow(ReportRow row) {
+    public byte[] encodeRow(ReportRow row) {
         rows.add(row);
         return Integer.toString(rows.size() - 1).getBytes(StandardCharsets.UTF_8);
     }

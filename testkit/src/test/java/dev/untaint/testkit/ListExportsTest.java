@@ -11,7 +11,6 @@ import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -20,9 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The known issues of the admin API's lists. */
+/** The forms of the admin API's lists, and the list of external calls. */
 @Timeout(120)
-class OpenReportIssuesTest {
+class ListExportsTest {
     private static ScriptCluster scripts;
     private static AdminClient admin;
     private static String repairPath;
@@ -43,7 +42,6 @@ class OpenReportIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the rows of both groups")
     void exportByGroupHasEachRowOnce() throws InterruptedException {
         int rowCount = admin.getList(repairPath + "/undone?group=0").size()
                 + admin.getList(repairPath + "/undone?group=1").size();
@@ -54,7 +52,6 @@ class OpenReportIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(message = "needs the root token")
     void namedOperatorExportsByGroup() throws InterruptedException {
         String token = admin.post("/v1/tokens", Map.of("name", "alice", "role", "operator"))
                 .required("token")
@@ -65,13 +62,11 @@ class OpenReportIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(message = "jsonl")
     void listAcceptsEachFormatOfTheOpenApiDescription() throws InterruptedException {
         assertThat(admin.getList(repairPath + "/undone?format=jsonl")).hasSize(1);
     }
 
     @Test
-    @ExpectedFailure(message = "the external calls")
     void listsAnExternalCallThatARerunOmits(@TempDir Path directory) throws InterruptedException {
         var setRate = CommandRef.of("shop", "set_rate", Long.class);
         var sell = CommandRef.of("shop", "sell", Void.class);
