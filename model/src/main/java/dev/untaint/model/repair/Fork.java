@@ -5,6 +5,8 @@ import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.Rerun;
 import dev.untaint.model.store.StoredEffect;
 import org.jspecify.annotations.Nullable;
 
@@ -45,16 +47,32 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
     public boolean mayHaveDuplicate(StoredEffect effect) {
         Op.Emit emit = effect.emit();
         long originalMillis = effect.ancestry().getOriginalMillis();
-        if (originalMillis == 0 && isInBackup(effect.requestId())) {
-            if (effect.timestamp() != Timestamps.NONE) {
-                originalMillis = Ids.getTimeMillis(effect.requestId());
-            } else if (effect.epoch() <= lastEpoch) {
-                originalMillis = Ids.getTimeMillis(emit.effectId()); // The original has the repair that released it.
-            }
+        if (originalMillis == 0 && effect.timestamp() != Timestamps.NONE && isInBackup(effect.requestId())) {
+            originalMillis = Ids.getTimeMillis(effect.requestId());
+        } else if (originalMillis == 0
+                && effect.timestamp() == Timestamps.NONE
+                && mayHaveHeld(effect.requestId(), effect.heldEpoch())) {
+            originalMillis = findReleaseMillis(emit.effectId(), emit.delayMillis());
         }
         return !isInBackup(emit.effectId())
                 && originalMillis != 0
                 && precedesRelease(originalMillis + emit.delayMillis());
+    }
+
+    /**
+     * Returns whether the original may have had the work that the repair of {@code heldEpoch} holds for {@code
+     * requestId}. The bits of a derived id say nothing about its time.
+     */
+    private boolean mayHaveHeld(long requestId, int heldEpoch) {
+        return heldEpoch <= lastEpoch && (Ids.isDerived(requestId) || isInBackup(requestId));
+    }
+
+    /**
+     * Returns the earliest time from which the original could count {@code delayMillis} of released work. Without a
+     * delay, the work was already due when it got {@code id}, and the original may have released it much earlier.
+     */
+    private long findReleaseMillis(long id, long delayMillis) {
+        return delayMillis > 0 ? Ids.getTimeMillis(id) : restoreMillis;
     }
 
     /**
@@ -73,22 +91,27 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
     }
 
     /**
-     * Returns {@code ancestry} with the earliest time at which the original could start the child {@code childId}, if
+     * Returns {@code ancestry} with the earliest time at which the original could start the {@code child}, if
      * the backup has that child or a request that it descends from. A recurring job that resumes late stays behind the
      * original by that delay, so the time follows the delays of the sends, not this cluster's clock.
      */
-    public Ancestry addOriginalMillis(Ancestry ancestry, long parentId, long childId, int sendEpoch, long dueMillis) {
+    public Ancestry addOriginalMillis(Ancestry ancestry, RequestInfo child, int sendEpoch, long dueMillis) {
+        long childId = child.id();
+        long parentId = child.parentId();
         long delayMillis = dueMillis - Ids.getTimeMillis(childId);
         if (ancestry.getOriginalMillis() != 0) {
             return ancestry.withOriginalMillis(ancestry.getOriginalMillis() + delayMillis);
         } else if (isInBackup(childId)) {
             return ancestry.withOriginalMillis(dueMillis);
-        } else if (!isInBackup(parentId)) {
-            return ancestry;
         } else if (ancestry.isKnown()) {
-            return ancestry.withOriginalMillis(Ids.getTimeMillis(parentId) + delayMillis);
+            return isInBackup(parentId)
+                    ? ancestry.withOriginalMillis(Ids.getTimeMillis(parentId) + delayMillis)
+                    : ancestry;
         }
-        // A child without a known ancestry is a repair's.
-        return sendEpoch <= lastEpoch ? ancestry.withOriginalMillis(dueMillis) : ancestry;
+        // A child without a known ancestry is a repair's. Its send has the epoch of its release.
+        Rerun release = child.rerun();
+        return mayHaveHeld(parentId, release != null && release.isRedelivery() ? release.epoch() : sendEpoch)
+                ? ancestry.withOriginalMillis(findReleaseMillis(childId, delayMillis) + delayMillis)
+                : ancestry;
     }
 }

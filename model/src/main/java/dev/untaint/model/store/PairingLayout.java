@@ -133,7 +133,7 @@ public final class PairingLayout {
         addKeyedEffect(record.pairing(), sink);
         sink.accept(new Mutation(
                 Table.EFFECT.createKey(record.pairing().getEffectId()),
-                StoredEffect.CODEC.encode(createReleasedEffect(record.pairing()))));
+                StoredEffect.CODEC.encode(StoredEffect.createReleased(record))));
     }
 
     static void addHeldEmit(EffectPairing pairing, Consumer<Mutation> sink) {
@@ -148,10 +148,6 @@ public final class PairingLayout {
         // A person may execute what is on the worklist, so a later run treats it as attempted, without a due time.
         var listed = new KeyedEffect(pairing.key(), pairing.type(), Rerun.PriorEffect.computeDigest(emit.payload()), 0);
         JournalLayout.addEffect(Objects.requireNonNull(emit.keyedRun()), id, listed, sink);
-    }
-
-    public static StoredEffect createReleasedEffect(EffectPairing pairing) {
-        return StoredEffect.createReleased(pairing);
     }
 
     static void addPairing(EffectPairing pairing, Consumer<Mutation> sink) {

@@ -3,15 +3,20 @@ package dev.untaint.model.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.HeldChild;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.store.StoredEffect;
+import dev.untaint.model.store.StoredSend;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ForkTest {
     private static final long MINUTE_MILLIS = 60_000;
@@ -31,7 +36,8 @@ class ForkTest {
             for (int period = 0; period < 50; period++) {
                 long delayMillis = random.nextInt(10) * MINUTE_MILLIS;
                 long childId = createId(nowMillis);
-                ancestry = fork.addOriginalMillis(ancestry, parentId, childId, 0, nowMillis + delayMillis);
+                ancestry = fork.addOriginalMillis(
+                        ancestry, new RequestInfo(childId, parentId, "ada", TraceId.NONE), 0, nowMillis + delayMillis);
                 originalMillis += delayMillis;
                 nowMillis = Math.max(restoreMillis, nowMillis + delayMillis) + 1;
                 var emit = new Op.Emit(createId(nowMillis), "payout", new byte[0], 0);
@@ -56,6 +62,35 @@ class ForkTest {
                 .isTrue();
         assertThat(fork.mayHaveDuplicate(new StoredEffect("key", request, emit, 3)))
                 .isFalse();
+    }
+
+    /** The restored cluster holds and releases the work in epoch 5, a day after the fork has ended. */
+    @ParameterizedTest
+    @CsvSource({"false, 2, 0, true", "true, 2, 0, true", "true, 3, 0, false", "false, 3, 0, false", "true, 2, 1, false"
+    })
+    void releasedWorkHasADuplicateIfTheOriginalHeldItAndItWasDue(
+            boolean isDerived, int heldEpoch, int delayMinutes, boolean expected) {
+        var fork = new Fork(BACKUP_MILLIS, BACKUP_MILLIS + MINUTE_MILLIS, 2);
+        long nowMillis = BACKUP_MILLIS + 1_440 * MINUTE_MILLIS;
+        long dueMillis = delayMinutes == 0 ? BACKUP_MILLIS : nowMillis + delayMinutes * MINUTE_MILLIS;
+        var sender = new RequestInfo(
+                isDerived ? Ids.createDerived(7) : createId(BACKUP_MILLIS - 1), Ids.NONE, "ada", TraceId.NONE);
+        var send = new Op.Send(Ids.createDerived(8), "ledger", "key", "pay", new byte[0], 1);
+        StoredSend released =
+                StoredSend.create(new HeldChild(heldEpoch, "key", sender, send, send.childId(), dueMillis, null)
+                        .createRelease(createId(nowMillis)));
+        Ancestry ancestry = fork.addOriginalMillis(
+                released.getChildAncestry(), released.getChild(), 5, Math.max(nowMillis, dueMillis));
+        var emit = new Op.Emit(createId(nowMillis), "payout", new byte[0], 0);
+        var delayed = new Op.Emit(emit.effectId(), "payout", new byte[0], delayMinutes * MINUTE_MILLIS);
+        var ofChild = new StoredEffect("key", released.getChild().id(), "ada", emit, TraceId.NONE, ancestry, 1, 5);
+        var held = new StoredEffect(
+                "key", sender.id(), "ada", delayed, TraceId.NONE, Ancestry.NONE, Timestamps.NONE, 5, heldEpoch);
+
+        assertThat(fork.mayHaveDuplicate(ofChild)).as("a held child's effect").isEqualTo(expected);
+        assertThat(fork.mayHaveDuplicate(StoredEffect.CODEC.decode(StoredEffect.CODEC.encode(held))))
+                .as("a held emit")
+                .isEqualTo(expected);
     }
 
     @Test

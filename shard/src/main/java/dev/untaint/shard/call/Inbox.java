@@ -158,12 +158,7 @@ public final class Inbox {
         call.ancestry = forks.isEmpty()
                 ? delivery.ancestry()
                 : forks.getLast()
-                        .addOriginalMillis(
-                                delivery.ancestry(),
-                                request.parentId(),
-                                request.id(),
-                                delivery.epoch(),
-                                delivery.dueMillis());
+                        .addOriginalMillis(delivery.ancestry(), request, delivery.epoch(), delivery.dueMillis());
         call.attempt = new Attempt(new CallOwner.Sender());
         call.attempt.repeated = repeated;
         HandlerInfo handler = context.code.findHandler(call.handler);

@@ -264,7 +264,7 @@ public final class PairingRecorder {
             StreamRecord.EffectReleased record = createRelease(
                     pairing, Objects.requireNonNull(pairing.effect()).withAbandoned(false));
             session.stream.append(record);
-            repair.effects.resumeAttempts(PairingLayout.createReleasedEffect(record.pairing()));
+            repair.effects.resumeAttempts(StoredEffect.createReleased(record));
             onRecorded(record.pairing());
             return;
         }
@@ -284,7 +284,7 @@ public final class PairingRecorder {
         StreamRecord.EffectReleased record =
                 createRelease(held, Objects.requireNonNull(held.emit()).toHeldEffect());
         long position = appender.applyAsLong(record);
-        repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position, true);
+        repair.effects.add(StoredEffect.createReleased(record), position, true);
         onRecorded(record.pairing());
     }
 
