@@ -43,11 +43,11 @@ record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, Po
 
     /** {@code repair} is null for a containment. */
     EngineSetup createEngineSetup(@Nullable Repair repair) {
-        return createEngineSetup(repair, List.of());
+        return createEngineSetup(repair, List.of(), 0);
     }
 
     /** A repair whose target is among {@code lostEpochs} computes all of those again. */
-    EngineSetup createEngineSetup(@Nullable Repair repair, List<Integer> lostEpochs) {
+    EngineSetup createEngineSetup(@Nullable Repair repair, List<Integer> lostEpochs, long lossMillis) {
         List<Long> revertedIds = Stream.concat(streamCommitted(), Stream.ofNullable(repair))
                 .filter(reverting -> reverting.kind() == RepairKind.REVERT)
                 .map(Repair::targetRepairId)
@@ -67,7 +67,8 @@ record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, Po
                 targetEpoch,
                 revertedIds,
                 resubmittedIds,
-                lostEpochs.contains(targetEpoch) ? lostEpochs : List.of());
+                lostEpochs.contains(targetEpoch) ? lostEpochs : List.of(),
+                lossMillis);
     }
 
     private Stream<Repair> streamCommitted() {

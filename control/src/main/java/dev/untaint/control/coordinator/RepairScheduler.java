@@ -217,7 +217,8 @@ final class RepairScheduler {
                                 earlier.listPins(repair),
                                 state.getDeclaredTypes(),
                                 repair.kind().replays() || engineRemovalIds.contains(repair.id())
-                                        ? earlier.createEngineSetup(repair, groups.listLostEpochs())
+                                        ? earlier.createEngineSetup(
+                                                repair, groups.listLostEpochs(), groups.getLossMillis())
                                         : null),
                         current != null && repair.id() == current.id());
             }

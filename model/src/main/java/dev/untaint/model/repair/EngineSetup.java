@@ -10,17 +10,19 @@ import java.util.List;
  *     other committed repair matches is never restored.
  * @param resubmittedRepairIds the repairs whose members an earlier release has run again under new ids
  * @param lostEpochs the repairs whose revisions a log group has lost, and which this run computes again
+ * @param lossMillis the time of the last accepted loss of any group, or 0
  */
 public record EngineSetup(
         RepairKind kind,
         int targetEpoch,
         List<Long> revertedRepairIds,
         List<Long> resubmittedRepairIds,
-        List<Integer> lostEpochs) {
-    /** Creates the setup of a run that computes no lost repair. */
+        List<Integer> lostEpochs,
+        long lossMillis) {
+    /** Creates the setup of a run that follows no loss. */
     public EngineSetup(
             RepairKind kind, int targetEpoch, List<Long> revertedRepairIds, List<Long> resubmittedRepairIds) {
-        this(kind, targetEpoch, revertedRepairIds, resubmittedRepairIds, List.of());
+        this(kind, targetEpoch, revertedRepairIds, resubmittedRepairIds, List.of(), 0);
     }
 
     /** Creates the setup for a cluster without a resubmission of an earlier release. */

@@ -83,6 +83,57 @@ class LostReplayTest {
         assertThat(countWarnings(scenario)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callerKeepsTheCorrectedReplyOfALostCallee(boolean isCommand) {
+        var scenario = new Scenario();
+        GroupBackup backup = forgeRate(scenario);
+        Program callee = isCommand ? Program.createCommand(B, add(0), GET) : Program.createQuery(B, GET);
+        scenario.runCommand(SECOND_FORGER, A, add(1_000));
+        scenario.runCommand(USER, A, GET, call(callee), new Instruction.PlusRegister(set(0)));
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        Object corrected = scenario.readField(A);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(scenario.getCluster().getDurableState().getDoneEpoch()).isEqualTo(2);
+        assertThat(scenario.readField(A)).as("after the reapplication").isEqualTo(corrected);
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+        assertThat(scenario.readField(A)).as("after a resubmit").isEqualTo(corrected);
+        scenario.runRepair(RepairKind.REPLAY, SECOND_FORGER);
+        assertThat(scenario.readField(A))
+                .as("after a replay that cannot run it")
+                .isEqualTo(Value.ABSENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resubmitRestoresNoRequestThatALostCalleeHasTainted(boolean isResubmittable) {
+        var scenario = new Scenario();
+        GroupBackup backup = forgeRate(scenario);
+        var intact = new ServiceKey(A.service(), "intact");
+        var rate = new ServiceKey(A.service(), "rate");
+        scenario.runCommand(USER, rate, set(80));
+        scenario.runCommand(FORGER, rate, set(999));
+        scenario.runCommand(USER, intact, call(Program.createQuery(rate, GET)), ADD_REGISTER);
+        Program sale = Program.createCommand(A, call(Program.createQuery(B, GET)), ADD_REGISTER);
+        scenario.waitForOutcome(scenario.getSimulation().submit(USER, isResubmittable ? sale : sale.withoutReplay()));
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.restoreAndAcceptLoss(backup);
+
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
+        assertThat(scenario.readField(intact)).isEqualTo(new Value.Int(80));
+    }
+
+    /** Returns a backup of the group of {@code B}, which has a forged rate. */
+    private static GroupBackup forgeRate(Scenario scenario) {
+        scenario.runCommand(USER, B, set(80));
+        scenario.runCommand(FORGER, B, set(999));
+        return GroupBackup.create(scenario.getCluster(), 1);
+    }
+
     @Test
     void statusWarnsUntilAResubmitReplacesTheCancelledReapplication() {
         var scenario = new Scenario();

@@ -147,6 +147,7 @@ final class CallEvaluator {
                         || obstacle != null
                         || scope.requests.hasUnreproducedCall(id)
                         || data.speculative
+                        || LostCallees.mayHaveLostTaint(context, data)
                         || hasChangedSend(data));
         if (!data.active || !data.hasCaller() || data.links.binding != null) {
             return;
@@ -231,6 +232,7 @@ final class CallEvaluator {
             data.chosen = null;
             data.speculative = false;
         } else {
+            data.hasUnverifiedReplies = obstacle != null && LostCallees.mayHaveLostTaint(context, data);
             StepWalk walk = chooseExecution(data, obstacle != null);
             needsRerun = adoptExecution(data, walk, obstacle);
             difference = walk.difference;

@@ -277,13 +277,15 @@ final class Callees {
                 sleepFloorMillis,
                 (int) Math.min(callCount, Integer.MAX_VALUE),
                 replies && (CallRevisions.hasChangedSteps(data) || hasChangedCallee(data)),
-                MovedRequests.summarize(data));
+                MovedRequests.summarize(data),
+                replies && LostCallees.isUnrecorded(data));
         long flags = HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(callCount) + sleepFloorMillis)
                         + report.targets().hashCode())
                 + HashCommon.murmurHash3(report.inputDigest())
                 + state.ordinal()
                 + (report.changed() ? 4 : 0)
-                + (output == null ? 0 : 8L * output.outcome().ordinal());
+                + (report.isUnrecorded() ? 8 : 0)
+                + (output == null ? 0 : 16L * output.outcome().ordinal());
         long hash = CallScope.hashMessage(flags, report.end(), output == null ? null : output.body());
         if (hash != data.links.reportHash) {
             data.links.reportHash = hash;

@@ -3,6 +3,7 @@ package dev.untaint.analysis.replay.call;
 import dev.untaint.analysis.replay.field.Suspect;
 import dev.untaint.analysis.replay.message.CallBinding;
 import dev.untaint.analysis.replay.message.CallOrigin;
+import dev.untaint.analysis.replay.message.CallReport;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.message.SendBinding;
 import dev.untaint.analysis.replay.read.LoadedRecord;
@@ -110,16 +111,18 @@ public final class Calls {
                         id, new CallLinks.Callee(id, callee.service(), callee.key(), 0, links.findReport(id), null));
                 data.active = true;
             }
-            case EngineMessage.Report report ->
+            case EngineMessage.Report(CallAddress _, long calleeId, CallReport received) -> {
+                CallReport report = LostCallees.keepCorrectedReply(data, calleeId, received);
                 links.callees.computeIfPresent(
-                        report.calleeId(),
+                        calleeId,
                         (id, link) -> new CallLinks.Callee(
                                 id,
                                 link.service(),
                                 link.key(),
                                 link.bindHash(),
-                                report.report(),
-                                Predictor.findShift(data, link, report.report())));
+                                report,
+                                Predictor.findShift(data, link, report)));
+            }
             case EngineMessage.BindChild(CallAddress _, CallOrigin _, SendBinding sent) -> {
                 links.sendBinding = sent;
                 unconfirmed.onBinding(data);

@@ -146,6 +146,9 @@ final class StepWalk {
         boolean isRerun = execution != null && execution == data.rerun;
         List<OutgoingCall> calls =
                 validCount == 0 ? List.of() : steps.get(validCount - 1).calls();
+        if (data.hasUnverifiedReplies && !calls.isEmpty()) {
+            return differ(Difference.Kind.REPLY, data.call.requestId);
+        }
         for (int index = 0; index < calls.size(); index++) {
             CallReport report = findReport(data, calls.get(index));
             boolean isOutdated = !calls.get(index).rejected() && !CallReport.isCurrent(report, calls.get(index));

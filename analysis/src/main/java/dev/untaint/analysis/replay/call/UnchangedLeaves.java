@@ -50,7 +50,8 @@ final class UnchangedLeaves {
                 0,
                 0,
                 false,
-                MovedRequests.summarizeUnchanged(record));
+                MovedRequests.summarizeUnchanged(record),
+                false);
         scope.outbox.add(new EngineMessage.Report(binding.caller(), DerivedIds.parseCalleeId(callee.path()), report));
         return true;
     }

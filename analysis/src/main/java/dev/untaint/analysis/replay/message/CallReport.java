@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param callCount the calls below the callee
  * @param changed the repair changes the callee, or a call below it
  * @param targets of the callee and the calls below it
+ * @param isUnrecorded neither a record nor a revision has the callee's last step
  */
 public record CallReport(
         State state,
@@ -28,7 +29,8 @@ public record CallReport(
         long sleepFloorMillis,
         int callCount,
         boolean changed,
-        TargetSummary targets) {
+        TargetSummary targets,
+        boolean isUnrecorded) {
     public enum State {
         REPLIED,
         /** The callee, or a call below it, has stopped, or sleeps beyond the cut. So it does not reply in this pass. */
@@ -40,7 +42,30 @@ public record CallReport(
     public CallReport withInput(byte @Nullable [] input) {
         long[] numbers = input == null ? new long[0] : ReplyShift.parseNumbers(input);
         return new CallReport(
-                state, digestInput(input), numbers, output, end, sleepFloorMillis, callCount, changed, targets);
+                state,
+                digestInput(input),
+                numbers,
+                output,
+                end,
+                sleepFloorMillis,
+                callCount,
+                changed,
+                targets,
+                isUnrecorded);
+    }
+
+    public CallReport withOutput(@Nullable RecordedOutput other) {
+        return new CallReport(
+                state,
+                inputDigest,
+                inputNumbers,
+                other,
+                end,
+                sleepFloorMillis,
+                callCount,
+                changed,
+                targets,
+                isUnrecorded);
     }
 
     /** Returns 0 exactly if {@code input} is null, which stands for the original's. */
