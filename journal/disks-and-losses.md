@@ -75,9 +75,5 @@ These designs come from reading the code. None was run.
    `StreamLineages.checkReceipt` gives `LOG_LOSS` only for a valid one. Open: receipts of earlier releases have none, and a shard chooses `StreamReceipt.timeMillis` itself.
    Tests: `LossWitnessTest.falseClaimOfALossStopsNoGroupAfterAnElection` and `falseClaimOfALossStopsNoGroupAfterARestart`.
 3. **Gap records** in place of `StreamLineages.getLossMillis`.
-4. **Adopting a store that is ahead of the log** needs the gap record, since the store's position becomes the gap's end. The adopted writes would have no history,
-   so no repair could undo a forged one, and a fold would meet versions that no record has. Today the group stops, and the store is set aside only after `accept-loss`.
-   Test: `LossWitnessTest.acceptanceAdoptsAStoreThatIsAheadOfTheLog`.
-   Importing only the fields that differ would be worse than the loss: a child that the log has as pending would run again on top of its adopted writes, and a recovered `set` would hide an earlier forged `add` from every repair.
-   So the markers, outboxes and journals must come too, and a store that is ahead by a repair must not get that repair again.
+4. **Adopting a store that is ahead of the log** was [tried later](bugs/accept-loss-gives-up-stored-writes.md), and reverted.
 5. The simulator's check of the invariant, and the shorter `docs/data-loss.md`, whose caveats hold until the above exist.

@@ -3,6 +3,7 @@
 **Found by** a model, from reading.
 
 **Symptom.** A cold copy has all ids and certificates of its original. If its file kept the address of one log node, that node took the copy's replicas as its peers, and the copy's processes as its own at new addresses.
+On real processes, the original's log group then stopped with a loss. With the fix, it served on and had only its own keys.
 
 **Cause.** Only addresses distinguished the two, and a log node must accept a peer or a process that has moved.
 

@@ -12,6 +12,7 @@ Now it follows from the finding `HISTORY_GAPS` in the repair's counts: such a re
 Still open: the rows are held again, so an operator can release them twice by their ids.
 The lost log had the only link between a new row and the released one. Ids that derive from the emit would give one, but an effect's id carries its due time.
 A digest of each released row in the metadata group would not say whether it was executed, and is lost with group 0.
+With group 0 and the store lost, the surviving state is the same whether or not the row was released, so only a person can decide. A surviving store has the release, but [adopting it](accept-loss-gives-up-stored-writes.md) across a lost repair was not tried.
 
 **Test.** `LostReplayTest.reapplicationNeedsAConfirmationIfItAddsAChildOrAnEmit` and `reapplicationIsNotAppliedTogetherWithARelease`, and the expected failure `reapplicationDoesNotHoldAReleasedEmitAgain`.
 
