@@ -126,7 +126,7 @@ public final class CallData {
     /** Present during an evaluation of the root of a consequence whose effect has lost its emit. */
     public @Nullable Difference revokedCause;
 
-    /** Set by each evaluation of an active call: no step after a reply is valid, since a callee's record may be lost. */
+    /** Set by each evaluation of an active call: no reply is valid, since a callee's record may be lost. */
     public boolean hasUnverifiedReplies;
 
     public PublishedRevision published = PublishedRevision.NONE;
