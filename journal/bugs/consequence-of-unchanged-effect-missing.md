@@ -18,7 +18,6 @@ each as `missing_consequence`. A refusal is durable before its 409.
 | Count an effect without its consequence as compensated | Its emit would be `held`, and a release would repeat a payout whose webhook was lost. |
 
 **What remains.** A consequence is listed, not kept, if another request makes its emit, or if its request has equal effects in several calls.
-The row of a removed consequence is derived from its record, so it vanishes when that expires, and the worklist does not say so.
 Random runs rarely move an emit: 200 seeds passed with the decision per effect switched off, so only the scenarios check it.
 
 **Cost.** A new record, for which each 409 waits. A worklist with unchanged effects reads all retained consequences, up to three times.

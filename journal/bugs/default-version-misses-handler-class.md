@@ -11,3 +11,11 @@
 
 The checksum misses settings, resources, and code that a handler reaches only through an injected object or reflection. Only an explicit `version` covers those.
 `ReplayedHandlersTest.defaultVersionCoversInjectedCode` is expected to fail.
+
+No default name can close this. In that test both services have the same class files, and differ only in an object that a handler captures, as with a setting, an environment variable or a file that it reads.
+
+| option, by reading | why not |
+|---|---|
+| Hash the captured objects' values | They include ports, clients and counters, so the processes of one deployment would get different names, and a name would depend on secrets. |
+| Add the captured objects' classes | It misses settings, and lambdas of one class. |
+| Treat every default version as other code | That is sound, but each replay of a service without a `version` would need `--allow-other-code`, and a confirmation that is always asked tells nothing. |

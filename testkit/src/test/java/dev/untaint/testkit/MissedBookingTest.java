@@ -5,6 +5,7 @@ import static dev.untaint.api.HandlerOption.RESUBMITTABLE;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
@@ -15,13 +16,16 @@ import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApiException;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
+import dev.untaint.launcher.ClusterSpec;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -206,14 +210,7 @@ class MissedBookingTest {
     @Test
     void replayListsAnUndoneConsequenceOfAnUnchangedEffectUntilItIsRestored() throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
-            cluster.call("admin", SET_RATE, "ada", 99L);
-            cluster.call("attacker", PUBLISH, "ada", null);
-            consumeMessage(cluster, tokens.take());
-            cluster.call("attacker", SET_RATE, "ada", 0L);
-            cluster.call("scheduler", PUBLISH, "ada", null);
-
-            // The scheduler's request now makes the emit that the attacker's had made.
-            String replayId = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
+            String replayId = moveEmitToAnotherRequest(cluster);
             assertThat(listOpenRows(cluster, replayId)).containsExactly("missing_consequence book 99");
 
             String revertId = runRepair(cluster, RepairRequest.revert(replayId));
@@ -222,6 +219,63 @@ class MissedBookingTest {
             assertThat(listOpenRows(cluster, replayId)).isEmpty();
             assertThat(listOpenRows(cluster, revertId)).isEmpty();
         }
+    }
+
+    @Test
+    void signedRowOfAMissingConsequenceOpensAgainWhenARemovalUndoesItsEffect() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            forgeRate(cluster, "ada", PUBLISH);
+            RepairRequest removal = RepairRequest.remove(Selector.ofPrincipal("attacker"));
+            String removalId = runRepair(cluster, removal);
+            assertThat(consumeMessage(cluster, tokens.take())).isEqualTo(409);
+            String revertId = runRepair(cluster, RepairRequest.revert(removalId));
+            String path = AdminClient.getRepairPath(revertId) + "/worklist";
+            String rowId = cluster.getAdminClient()
+                    .getList(path)
+                    .getFirst()
+                    .path("effect_id")
+                    .asString();
+            cluster.getAdminClient().post(path + "/sign-offs", Map.of("effect_ids", List.of(rowId), "note", "Booked"));
+            assertThat(listOpenRows(cluster, revertId)).isEmpty();
+
+            runRepair(cluster, removal);
+
+            assertThat(listOpenRows(cluster, revertId)).containsExactly("missing_consequence book 99");
+        }
+    }
+
+    @Test
+    void rowOfAnUndoneConsequenceOutlastsItsCommand() throws Exception {
+        ClusterSpec.Builder spec =
+                ClusterSpec.builder("test").service("bank", 1).settings(Map.of("retention_seconds", 15));
+        try (TestCluster cluster = TestCluster.start(
+                directory, new TestCluster.FixedApplication("test", List.of(createService())), spec)) {
+            String replayId = moveEmitToAnotherRequest(cluster);
+            AdminClient admin = cluster.getAdminClient();
+            String requestId = admin.getList(AdminClient.getRepairPath(replayId) + "/worklist")
+                    .getFirst()
+                    .path("request_id")
+                    .asString();
+
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThatThrownBy(() -> admin.get("/v1/requests/" + requestId))
+                            .isInstanceOf(ApiException.class));
+
+            await().during(Duration.ofSeconds(3))
+                    .atMost(Duration.ofSeconds(30))
+                    .untilAsserted(() ->
+                            assertThat(listOpenRows(cluster, replayId)).containsExactly("missing_consequence book 99"));
+        }
+    }
+
+    /** Returns the id of a replay in which the scheduler's request makes the emit that the attacker's had made. */
+    private String moveEmitToAnotherRequest(TestCluster cluster) throws Exception {
+        cluster.call("admin", SET_RATE, "ada", 99L);
+        cluster.call("attacker", PUBLISH, "ada", null);
+        consumeMessage(cluster, tokens.take());
+        cluster.call("attacker", SET_RATE, "ada", 0L);
+        cluster.call("scheduler", PUBLISH, "ada", null);
+        return runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
     }
 
     /** Returns the id of the removal that has undone the child. Its sender has seen a forged mode. */

@@ -1,7 +1,6 @@
 package dev.untaint.control.group;
 
 import dev.untaint.analysis.history.History;
-import dev.untaint.analysis.report.worklist.MissingBookings;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.message.ControlMessage;
@@ -82,8 +81,7 @@ final class HistoryExpiry {
             retainedOffset = toOffset;
         };
         term.submitRead(
-                () -> RetainedWorklists.collectRecords(
-                        history, new MissingBookings(history, topology, closures), epoch, fromOffset, toOffset),
+                () -> RetainedWorklists.collectRecords(history, topology, closures, epoch, fromOffset, toOffset),
                 added -> {
                     if (added.equals(RetainedWorklists.EMPTY)) {
                         onRetained.run();

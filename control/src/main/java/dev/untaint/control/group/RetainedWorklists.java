@@ -3,6 +3,7 @@ package dev.untaint.control.group;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.report.worklist.MissingBookings;
+import dev.untaint.analysis.report.worklist.MissingConsequences;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.record.StreamRecord;
@@ -10,6 +11,7 @@ import dev.untaint.model.record.Terms;
 import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.topology.Topology;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -89,10 +91,16 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
 
     /** Returns what must be added to this before the offsets of a range expire. It reads the history. */
     static RetainedWorklists collectRecords(
-            History history, MissingBookings bookings, int lastEpoch, long fromOffset, long toOffset) {
+            History history, Topology topology, List<Closure> closures, int lastEpoch, long fromOffset, long toOffset) {
         Collector collector = new Collector(0);
         Set<Long> closedRequestIds = new HashSet<>();
-        bookings.visitRows(fromOffset, toOffset, row -> {
+        new MissingConsequences(history, topology, closures, lastEpoch)
+                .visitExpiring(fromOffset, toOffset, (stored, undone) -> {
+                    byte[] record = StreamRecord.CODEC.encode(undone);
+                    collector.add(new Entry(
+                            stored.offset(), undone.epoch(), lastEpoch, stored.shardId(), record, 0, 0, List.of()));
+                });
+        new MissingBookings(history, topology, closures).visitRows(fromOffset, toOffset, row -> {
             if (row.events().isEmpty()) {
                 int epoch = row.failure().epoch();
                 byte[] record = StreamRecord.CODEC.encode(row.failure());
@@ -171,15 +179,16 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
         return new RetainedWorklists(entries, Math.max(incompleteEpoch, epoch));
     }
 
-    /** Keeps the newest entries that fit. Refusals are dropped first, since consumers can add any number of them. */
+    /** Keeps the newest entries that fit. Consequences are dropped first, since consumers can add any number. */
     private static final class Collector {
         private static final Comparator<Entry> ORDER = Comparator.comparingLong(Entry::offset);
 
-        private static final int REFUSAL_TAG =
-                StreamRecord.ConsequenceRefused.class.getAnnotation(Tag.class).value();
+        private static final Set<Integer> CONSEQUENCE_TAGS = Set.of(
+                StreamRecord.ConsequenceRefused.class.getAnnotation(Tag.class).value(),
+                StreamRecord.ConsequenceUndone.class.getAnnotation(Tag.class).value());
 
-        private final PriorityQueue<Entry> entries =
-                new PriorityQueue<>(Comparator.comparing((Entry entry) -> entry.record[0] != REFUSAL_TAG)
+        private final PriorityQueue<Entry> entries = new PriorityQueue<>(
+                Comparator.comparing((Entry entry) -> !CONSEQUENCE_TAGS.contains((int) entry.record[0]))
                         .thenComparing(ORDER));
         private long byteCount;
         private int incompleteEpoch;

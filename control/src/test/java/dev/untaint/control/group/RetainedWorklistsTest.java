@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.MemoryHistory;
-import dev.untaint.analysis.report.worklist.MissingBookings;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.RequestInfo;
@@ -109,8 +108,7 @@ class RetainedWorklistsTest {
     }
 
     private static RetainedWorklists collectAll(History history, int lastEpoch) {
-        return RetainedWorklists.collectRecords(
-                history, new MissingBookings(history, TOPOLOGY, List.of()), lastEpoch, 0, history.getEndOffset());
+        return RetainedWorklists.collectRecords(history, TOPOLOGY, List.of(), lastEpoch, 0, history.getEndOffset());
     }
 
     private static StreamRecord.Step createStep(long timeMillis) {

@@ -4,6 +4,8 @@ import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.ByteSlice;
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.StoredRecord;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.repair.Closure;
@@ -13,8 +15,11 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the consequences that one group lacks after the repair of an epoch, whatever has become of their effects. All
@@ -60,7 +65,7 @@ public final class MissingConsequences {
         endOffset = history.getEndOffset();
     }
 
-    /** {@code refusals} passes the refused messages to its argument. It is called twice. */
+    /** {@code refusals} passes the refused messages, and the undone ones that have expired, to its argument. It is called twice. */
     public void visitAll(Consumer<Consumer<Message>> refusals, Visitor visitor) {
         LongSet missingIds = new LongOpenHashSet();
         forEachLoss(refusals, message -> missingIds.add(message.deriveRowId()));
@@ -87,31 +92,86 @@ public final class MissingConsequences {
 
     private void forEachLoss(Consumer<Consumer<Message>> refusals, Consumer<Message> action) {
         forEachCommand((message, _) -> {
-            Closure removal = Closure.findRemoval(earlierClosures, message.requestId);
-            long cause = removal == null ? Closure.NO_CAUSE : removal.findCause(message.requestId);
-            // An operator wants no command back that a selector matches.
-            if (removal != null && cause != MemberBatch.MARKED && cause != MemberBatch.RETAINED) {
+            if (isLost(earlierClosures, message.requestId)) {
                 action.accept(message);
             }
         });
         refusals.accept(action);
     }
 
-    private void forEachCommand(ObjIntConsumer<Message> action) {
-        history.find(Index.REPAIR, Terms.ofAllConsequences(), 0, endOffset, stored -> {
-            if (stored.record() instanceof StreamRecord.Step step
-                    && step.details().findConsequenceCause() != null) {
-                action.accept(
-                        new Message(
-                                Objects.requireNonNull(step.details().cause()).effectId(),
-                                step.request().id(),
-                                topology.getShard(stored.shardId()).service(),
-                                step.key(),
-                                step.handler(),
-                                Objects.requireNonNullElse(step.input(), new byte[0])),
-                        step.epoch());
+    /** An operator wants no command back that a selector matches. */
+    private static boolean isLost(List<Closure> closures, long requestId) {
+        Closure removal = Closure.findRemoval(closures, requestId);
+        long cause = removal == null ? Closure.NO_CAUSE : removal.findCause(requestId);
+        return removal != null && cause != MemberBatch.MARKED && cause != MemberBatch.RETAINED;
+    }
+
+    /**
+     * Visits what a worklist needs of the undone commands in a range of offsets that is about to expire. It omits a
+     * command whose message has another delivery that is not undone.
+     */
+    public void visitExpiring(
+            long fromOffset, long toOffset, BiConsumer<StoredRecord, StreamRecord.ConsequenceUndone> visitor) {
+        if (closures.isEmpty()) {
+            return;
+        }
+        history.find(Index.REPAIR, Terms.ofAllConsequences(), fromOffset, toOffset, stored -> {
+            Message message = findMessage(stored);
+            if (message != null && isLost(closures, message.requestId) && !hasKeptDelivery(stored, message)) {
+                int count = closures.size();
+                while (isLost(closures.subList(0, count - 1), message.requestId)) {
+                    count--;
+                }
+                visitor.accept(
+                        stored,
+                        new StreamRecord.ConsequenceUndone(
+                                closures.get(count - 1).epoch(),
+                                message.effectId,
+                                message.requestId,
+                                message.key,
+                                message.handler,
+                                StreamRecord.MissedCommand.limitInput(message.input)));
             }
             return true;
         });
+    }
+
+    private boolean hasKeptDelivery(StoredRecord command, Message message) {
+        Cause cause = Objects.requireNonNull(
+                ((StreamRecord.Step) command.record()).details().cause());
+        var isKept = new AtomicBoolean();
+        history.find(Index.REPAIR, Terms.ofConsequences(cause.requestId()), 0, endOffset, stored -> {
+            Message other = findMessage(stored);
+            isKept.set(other != null
+                    && other.deriveRowId() == message.deriveRowId()
+                    && Closure.findRemoval(closures, other.requestId) == null);
+            return !isKept.get();
+        });
+        return isKept.get();
+    }
+
+    private void forEachCommand(ObjIntConsumer<Message> action) {
+        history.find(Index.REPAIR, Terms.ofAllConsequences(), 0, endOffset, stored -> {
+            Message message = findMessage(stored);
+            if (message != null) {
+                action.accept(message, ((StreamRecord.Step) stored.record()).epoch());
+            }
+            return true;
+        });
+    }
+
+    /** Returns null unless {@code stored} is the first step of a consequence. */
+    private @Nullable Message findMessage(StoredRecord stored) {
+        if (!(stored.record() instanceof StreamRecord.Step step)
+                || step.details().findConsequenceCause() == null) {
+            return null;
+        }
+        return new Message(
+                Objects.requireNonNull(step.details().cause()).effectId(),
+                step.request().id(),
+                topology.getShard(stored.shardId()).service(),
+                step.key(),
+                step.handler(),
+                Objects.requireNonNullElse(step.input(), new byte[0]));
     }
 }

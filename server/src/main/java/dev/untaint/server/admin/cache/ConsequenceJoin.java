@@ -64,12 +64,19 @@ public final class ConsequenceJoin {
         List<RowEvent> events = eventsByEffectId.get(Ids.parseEffectId(Json.getText(row, CAUSE_MEMBER)));
         if (events != null) {
             long rowId = WorklistSection.getEffectId(row);
-            events.forEach(event -> worklist.addEvent(rowId, event));
+            events.forEach(event -> worklist.addEvent(rowId, convertEvent(event)));
             if (row.remove(RESTORED_MEMBER) != null) {
                 worklist.addEvent(rowId, RESTORATION);
             }
             sink.accept(row);
         }
+    }
+
+    /** A later worklist that lists the effect does not list its consequence, so it takes over no signed row. */
+    private static RowEvent convertEvent(RowEvent event) {
+        return event.kind() == RowEvent.Kind.LISTED
+                ? new RowEvent(event.epoch(), event.isLate(), RowEvent.Kind.RESOLVED, event.status())
+                : event;
     }
 
     void close() {

@@ -64,7 +64,7 @@ record MissedCommandRows(AdminServices services, RecordSource records) {
         List<Closure> closures = listClosures(lastEpoch);
         new MissingConsequences(
                         services.local().readGroup(LogGroup::getHistory), services.getTopology(), closures, epoch)
-                .visitAll(action -> forEachRefusal(lastEpoch, action), (message, isRestored) -> {
+                .visitAll(action -> forEachRecordedLoss(epoch, lastEpoch, action), (message, isRestored) -> {
                     ObjectNode row = createRow(
                                     Ids.formatEffectId(message.deriveRowId()),
                                     message.service(),
@@ -78,7 +78,7 @@ record MissedCommandRows(AdminServices services, RecordSource records) {
                 });
     }
 
-    private void forEachRefusal(int lastEpoch, Consumer<MissingConsequences.Message> action) {
+    private void forEachRecordedLoss(int epoch, int lastEpoch, Consumer<MissingConsequences.Message> action) {
         records.forEachRecord(1, lastEpoch, (shard, record) -> {
             if (record instanceof StreamRecord.ConsequenceRefused refused) {
                 action.accept(new MissingConsequences.Message(
@@ -88,6 +88,14 @@ record MissedCommandRows(AdminServices services, RecordSource records) {
                         refused.key(),
                         refused.handler(),
                         refused.input()));
+            } else if (record instanceof StreamRecord.ConsequenceUndone undone && undone.epoch() <= epoch) {
+                action.accept(new MissingConsequences.Message(
+                        undone.effectId(),
+                        undone.requestId(),
+                        shard.service(),
+                        undone.key(),
+                        undone.handler(),
+                        undone.input()));
             }
         });
     }
