@@ -463,7 +463,7 @@ public sealed interface StreamRecord {
     record ConsequenceRefused(int epoch, long effectId, String key, String handler, byte[] input)
             implements MissedCommand {}
 
-    /** Only among a group's retained records: it stands for an expired consequence that is undone since {@code epoch}. */
+    /** Only in a group's retained records: an expired consequence that is undone since {@code epoch}. */
     @Tag(125)
     record ConsequenceUndone(int epoch, long effectId, long requestId, String key, String handler, byte[] input)
             implements MissedCommand {}

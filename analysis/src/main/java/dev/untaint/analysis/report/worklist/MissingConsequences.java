@@ -65,7 +65,7 @@ public final class MissingConsequences {
         endOffset = history.getEndOffset();
     }
 
-    /** {@code refusals} passes the refused messages, and the undone ones that have expired, to its argument. It is called twice. */
+    /** {@code refusals} passes the refused and the expired undone messages to its argument. It is called twice. */
     public void visitAll(Consumer<Consumer<Message>> refusals, Visitor visitor) {
         LongSet missingIds = new LongOpenHashSet();
         forEachLoss(refusals, message -> missingIds.add(message.deriveRowId()));
