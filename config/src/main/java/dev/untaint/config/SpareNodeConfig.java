@@ -34,7 +34,7 @@ public record SpareNodeConfig(
     /** Returns an id that addresses no node. */
     @Override
     public int getNodeId() {
-        return NodeIds.FIRST_JOINED_NODE + NodeIds.MAX_JOINED_NODES;
+        return NodeIds.FIRST_JOINED_NODE + NodeIds.JOINED_NODE_ID_COUNT;
     }
 
     @Override

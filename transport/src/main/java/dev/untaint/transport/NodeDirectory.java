@@ -9,8 +9,10 @@ import dev.untaint.config.Spares;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.ReplacementTable;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ public final class NodeDirectory {
 
     private final Supplier<ClusterFile> clusterFile;
     private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+    private final SequencedSet<Integer> removedIds = new LinkedHashSet<>();
     private final Map<Integer, Integer> connectCounts = new ConcurrentHashMap<>();
 
     /** Null on a service's process until a log node has sent them. */
@@ -97,8 +100,11 @@ public final class NodeDirectory {
         return NodeIds.isLogNode(nodeId) ? getClusterFile().getSpareNodes() : List.of();
     }
 
-    /** A removal is final, also if the metadata group has lost it. */
-    public void putMember(Member member) {
+    /**
+     * A removal is final, also if the metadata group has lost it. Beyond {@link NodeIds#MAX_JOINED_NODES} removals the
+     * oldest is deleted: its id is then unknown, and only the coordinator refuses its name.
+     */
+    public synchronized void putMember(Member member) {
         members.merge(
                 member.nodeId(),
                 member,
@@ -106,6 +112,12 @@ public final class NodeDirectory {
                                 && previous.name().equals(next.name())
                         ? previous
                         : next);
+        if (member.state() == Member.State.REMOVED && NodeIds.isJoinedNode(member.nodeId())) {
+            removedIds.add(member.nodeId());
+            if (removedIds.size() > NodeIds.MAX_JOINED_NODES) {
+                members.computeIfPresent(removedIds.removeFirst(), (_, oldest) -> oldest.state() == Member.State.REMOVED ? null : oldest);
+            }
+        }
     }
 
     /** Returns the service of a node id or a shard id, or null if there is none. */

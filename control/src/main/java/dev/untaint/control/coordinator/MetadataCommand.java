@@ -279,6 +279,10 @@ public sealed interface MetadataCommand {
     @Tag(84)
     record RepeatRemoval(String name) implements PlacementCommand {}
 
+    /** See {@link MemberEviction}. */
+    @Tag(85)
+    record EvictMembers(List<Integer> nodeIds) implements PlacementCommand {}
+
     /** A backup with the cut of {@code cutMillis} is complete. */
     @Tag(106)
     record RecordBackup(long cutMillis) implements MetadataCommand {}

@@ -194,6 +194,10 @@ final class PlacementControl {
         unsavedMembers.clear();
         lostRemovalsByName.clear();
         planAssignments(now, vacantShardIds);
+        List<Integer> evictedIds = state.selectEvictions();
+        if (!evictedIds.isEmpty()) {
+            propose(new MetadataCommand.EvictMembers(evictedIds));
+        }
     }
 
     private void planAssignments(long nowMillis, Set<Integer> vacantShardIds) {

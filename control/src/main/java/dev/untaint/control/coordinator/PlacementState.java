@@ -1,5 +1,6 @@
 package dev.untaint.control.coordinator;
 
+import dev.untaint.model.codec.Since;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.placement.Assignment;
@@ -18,17 +19,20 @@ public final class PlacementState {
     private static final int MAX_MOVES = 200;
 
     /** The state in a checkpoint. The counts include the moves that are no longer listed. */
-    public record Snapshot(PlacementTable.Delta table, List<Move> moves, long moveCount, long failoverCount) {}
+    @SuppressWarnings("ArrayRecordComponent") // It is never changed, and may have a million elements.
+    public record Snapshot(PlacementTable.Delta table, List<Move> moves, long moveCount, long failoverCount, @Since(13) long[] evictedNameHashes) {}
 
     private final PlacementTable table = new PlacementTable();
     private final ArrayDeque<Move> moves = new ArrayDeque<>();
     private final IntPredicate isInLayout;
+    private final MemberEviction eviction;
     private long moveCount;
     private long failoverCount;
 
     /** {@code isInLayout} tests a shard id. */
     PlacementState(@Nullable Snapshot snapshot, IntPredicate isInLayout) {
         this.isInLayout = isInLayout;
+        eviction = new MemberEviction(table, moves, snapshot == null ? new long[0] : snapshot.evictedNameHashes);
         if (snapshot != null) {
             table.applyDelta(snapshot.table);
             moves.addAll(snapshot.moves);
@@ -38,7 +42,12 @@ public final class PlacementState {
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(table.createDelta(Stamp.ZERO), List.copyOf(moves), moveCount, failoverCount);
+        return new Snapshot(table.createDelta(Stamp.ZERO), List.copyOf(moves), moveCount, failoverCount, eviction.getNameHashes());
+    }
+
+    /** Returns the node ids for an {@link MetadataCommand.EvictMembers} that is due, or none. */
+    List<Integer> selectEvictions() {
+        return eviction.selectBatch();
     }
 
     long getFailoverCount() {
@@ -63,6 +72,10 @@ public final class PlacementState {
                                 "process " + name + " has been removed; join it under another name")
                         : setMemberState(name, state, false);
             case MetadataCommand.RepeatRemoval(String name) -> setMemberState(name, Member.State.REMOVED, true);
+            case MetadataCommand.EvictMembers(List<Integer> nodeIds) -> {
+                eviction.evictMembers(nodeIds);
+                yield new CommandResult.Accepted(0);
+            }
             case MetadataCommand.StartPlacementTerm(long term) -> {
                 table.startTerm(term);
                 yield new CommandResult.Accepted(0);
@@ -81,10 +94,12 @@ public final class PlacementState {
         Member previous = named != null ? named : table.findMember(member.nodeId());
         if (!member.isWithinLimits()) {
             return "a name or an address is too long, or the port is invalid";
+        } else if ((named == null && eviction.isEvicted(member.name())) || table.getEvictedIds().containsId(member.nodeId())) {
+            return "process " + member.name() + " has been removed";
         } else if (previous == null) {
-            return member.nodeId() != Member.NONE || NodeIds.isJoinedNode(getNextJoinedNodeId())
+            return member.nodeId() != Member.NONE || canAddJoinedNode()
                     ? ""
-                    : "the limit of " + NodeIds.MAX_JOINED_NODES + " joined processes is reached; reuse a name";
+                    : "the limit of " + NodeIds.MAX_JOINED_NODES + " joined processes is reached; remove those that no longer run";
         } else if (previous.state() == Member.State.REMOVED) {
             return "process " + previous.name() + " has been removed";
         }
@@ -156,10 +171,15 @@ public final class PlacementState {
                 .orElse(null);
     }
 
+    private boolean canAddJoinedNode() {
+        return NodeIds.isJoinedNode(getNextJoinedNodeId())
+                && table.streamMembers().filter(member -> NodeIds.isJoinedNode(member.nodeId())).count() < NodeIds.MAX_JOINED_NODES;
+    }
+
     private int getNextJoinedNodeId() {
         return table.streamMembers()
                 .mapToInt(member -> member.nodeId() + 1)
-                .reduce(NodeIds.FIRST_JOINED_NODE, Math::max);
+                .reduce(table.getEvictedIds().endId(), Math::max);
     }
 
     private void addMove(Move move) {

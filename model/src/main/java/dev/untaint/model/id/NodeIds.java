@@ -12,6 +12,11 @@ public final class NodeIds {
     public static final int METADATA_GROUP = 0;
 
     public static final int FIRST_JOINED_NODE = 1 << 16;
+
+    /** No id is given out twice. */
+    public static final int JOINED_NODE_ID_COUNT = 1 << 30;
+
+    /** Bounds the joined processes in the placement table, which keeps only the recently removed ones. */
     public static final int MAX_JOINED_NODES = 1 << 14;
 
     private NodeIds() {}
@@ -21,7 +26,7 @@ public final class NodeIds {
     }
 
     public static boolean isJoinedNode(int nodeId) {
-        return nodeId >= FIRST_JOINED_NODE && nodeId < FIRST_JOINED_NODE + MAX_JOINED_NODES;
+        return nodeId >= FIRST_JOINED_NODE && nodeId < FIRST_JOINED_NODE + JOINED_NODE_ID_COUNT;
     }
 
     /** Returns the id under which a process forwards clients' requests, whichever shards it hosts. It is below -1. */

@@ -1,13 +1,16 @@
 package dev.untaint.protocol.environment;
 
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.placement.EvictedIds;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.MemberReport;
 import dev.untaint.model.placement.PlacementTable;
 import dev.untaint.protocol.message.PlacementMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's copy of the placement table, which its heartbeats keep current. It runs on the owner thread. */
@@ -52,11 +55,19 @@ public final class PlacementFollower {
                         > table.getVersion().term()
                 ? table.streamMembers().filter(PlacementFollower::isRemoved).toList()
                 : List.of();
+        // This node may have missed the removal of a member that has been evicted since.
+        EvictedIds evictedIds = update.delta().evictedIds();
+        List<Member> evicted = evictedIds == null
+                ? List.of()
+                : table.streamMembers().filter(member -> evictedIds.containsId(member.nodeId())).toList();
         boolean changed = table.applyDelta(update.delta());
         if (changed) {
             lostRemovals.addAll(removed);
-            lostRemovals.removeIf(lost -> table.streamMembers()
-                    .anyMatch(member -> isRemoved(member) && member.name().equals(lost.name())));
+            if (!lostRemovals.isEmpty()) {
+                Set<String> removedNames = table.streamMembers().filter(PlacementFollower::isRemoved).map(Member::name).collect(Collectors.toSet());
+                lostRemovals.removeIf(lost -> removedNames.contains(lost.name()) || table.getEvictedIds().containsId(lost.nodeId()));
+            }
+            evicted.forEach(member -> onMember.accept(member.withState(Member.State.REMOVED)));
             update.delta().members().forEach(onMember);
         }
         return changed;
