@@ -115,7 +115,9 @@ public final class NodeDirectory {
         if (member.state() == Member.State.REMOVED && NodeIds.isJoinedNode(member.nodeId())) {
             removedIds.add(member.nodeId());
             if (removedIds.size() > NodeIds.MAX_JOINED_NODES) {
-                members.computeIfPresent(removedIds.removeFirst(), (_, oldest) -> oldest.state() == Member.State.REMOVED ? null : oldest);
+                members.computeIfPresent(
+                        removedIds.removeFirst(),
+                        (_, oldest) -> oldest.state() == Member.State.REMOVED ? null : oldest);
             }
         }
     }

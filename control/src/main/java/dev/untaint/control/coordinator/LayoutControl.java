@@ -1,5 +1,6 @@
 package dev.untaint.control.coordinator;
 
+import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.model.topology.LayoutState;
 import dev.untaint.model.topology.LayoutState.Transfer;
 import dev.untaint.model.topology.Topology;
@@ -57,7 +58,15 @@ final class LayoutControl {
                 topology,
                 transfer,
                 getReport(transfer.change().group()).copiedBytes(),
-                wait.isEmpty() && transfer.attemptCount() > 0 ? "running calls on the keys that move" : wait);
+                wait.isEmpty() && transfer.attemptCount() > 0 ? describeRunningCalls(transfer, topology) : wait);
+    }
+
+    private static String describeRunningCalls(Transfer transfer, Topology topology) {
+        return transfer.change() instanceof LayoutChange.SplitShard split
+                ? "running calls on the keys that move, which the owner of "
+                        + topology.getShard(split.sourceShardId()).getName()
+                        + " names in its log; `cluster cancel-change` ends the wait"
+                : "the next attempt of the handover";
     }
 
     /** Returns what keeps a handover from starting or ending, or an empty string. */

@@ -60,8 +60,10 @@ final class MemberEviction {
     /** Skips the members that are not removed, or that an assignment or a listed move names. */
     void evictMembers(List<Integer> nodeIds) {
         Set<Integer> selectedIds = Set.copyOf(nodeIds);
-        List<Member> members = filterEvictable(table.streamMembers().filter(member -> selectedIds.contains(member.nodeId())));
-        nameHashes = LongStream.concat(Arrays.stream(nameHashes), members.stream().mapToLong(member -> hashName(member.name())))
+        List<Member> members =
+                filterEvictable(table.streamMembers().filter(member -> selectedIds.contains(member.nodeId())));
+        nameHashes = LongStream.concat(
+                        Arrays.stream(nameHashes), members.stream().mapToLong(member -> hashName(member.name())))
                 .sorted()
                 .toArray();
         table.evictMembers(members);

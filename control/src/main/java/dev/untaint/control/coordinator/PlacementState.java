@@ -20,7 +20,12 @@ public final class PlacementState {
 
     /** The state in a checkpoint. The counts include the moves that are no longer listed. */
     @SuppressWarnings("ArrayRecordComponent") // It is never changed, and may have a million elements.
-    public record Snapshot(PlacementTable.Delta table, List<Move> moves, long moveCount, long failoverCount, @Since(13) long[] evictedNameHashes) {}
+    public record Snapshot(
+            PlacementTable.Delta table,
+            List<Move> moves,
+            long moveCount,
+            long failoverCount,
+            @Since(13) long[] evictedNameHashes) {}
 
     private final PlacementTable table = new PlacementTable();
     private final ArrayDeque<Move> moves = new ArrayDeque<>();
@@ -42,7 +47,8 @@ public final class PlacementState {
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(table.createDelta(Stamp.ZERO), List.copyOf(moves), moveCount, failoverCount, eviction.getNameHashes());
+        return new Snapshot(
+                table.createDelta(Stamp.ZERO), List.copyOf(moves), moveCount, failoverCount, eviction.getNameHashes());
     }
 
     /** Returns the node ids for an {@link MetadataCommand.EvictMembers} that is due, or none. */
@@ -94,12 +100,14 @@ public final class PlacementState {
         Member previous = named != null ? named : table.findMember(member.nodeId());
         if (!member.isWithinLimits()) {
             return "a name or an address is too long, or the port is invalid";
-        } else if ((named == null && eviction.isEvicted(member.name())) || table.getEvictedIds().containsId(member.nodeId())) {
+        } else if ((named == null && eviction.isEvicted(member.name()))
+                || table.getEvictedIds().containsId(member.nodeId())) {
             return "process " + member.name() + " has been removed";
         } else if (previous == null) {
             return member.nodeId() != Member.NONE || canAddJoinedNode()
                     ? ""
-                    : "the limit of " + NodeIds.MAX_JOINED_NODES + " joined processes is reached; remove those that no longer run";
+                    : "the limit of " + NodeIds.MAX_JOINED_NODES
+                            + " joined processes is reached; remove those that no longer run";
         } else if (previous.state() == Member.State.REMOVED) {
             return "process " + previous.name() + " has been removed";
         }
@@ -173,7 +181,10 @@ public final class PlacementState {
 
     private boolean canAddJoinedNode() {
         return NodeIds.isJoinedNode(getNextJoinedNodeId())
-                && table.streamMembers().filter(member -> NodeIds.isJoinedNode(member.nodeId())).count() < NodeIds.MAX_JOINED_NODES;
+                && table.streamMembers()
+                                .filter(member -> NodeIds.isJoinedNode(member.nodeId()))
+                                .count()
+                        < NodeIds.MAX_JOINED_NODES;
     }
 
     private int getNextJoinedNodeId() {

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 public final class PolicyControl {
     private static final String LAYOUT_CHANGE_NAME = "a layout change";
     private static final int MAX_WATCHES = 16;
-    private static final long MIN_BLOCKING_AGE_MILLIS = 5_000;
     private static final long WATCH_AFTER_DONE_MILLIS = 86_400_000;
     private static final long RETAIN_AFTER_DONE_MILLIS = 86_400_000;
 
@@ -167,14 +166,17 @@ public final class PolicyControl {
         if (holds.stream().noneMatch(HoldReport::hasDependentRequests)) {
             return List.of();
         }
-        long maxIdMillis = term.node.clusterClock().findMillis().orElse(0) - MIN_BLOCKING_AGE_MILLIS;
-        return holds.stream()
+        long maxIdMillis = term.node.clusterClock().findMillis().orElse(0) - HoldReport.MIN_BLOCKING_AGE_MILLIS;
+        List<Long> oldestIds = holds.stream()
                 .flatMap(report -> report.unfinishedRequestIds().stream())
-                .filter(id -> Ids.getTimeMillis(id) <= maxIdMillis)
                 .distinct()
                 .sorted()
                 .limit(Clearance.MAX_REPORTED_IDS)
                 .toList();
+        List<Long> oldIds = oldestIds.stream()
+                .filter(id -> Ids.getTimeMillis(id) <= maxIdMillis)
+                .toList();
+        return oldIds.isEmpty() && holds.stream().anyMatch(HoldReport::hasOldDependentRequests) ? oldestIds : oldIds;
     }
 
     private boolean isTraced() {

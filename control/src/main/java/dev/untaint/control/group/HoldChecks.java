@@ -6,6 +6,7 @@ import dev.untaint.model.repair.Clearance;
 import dev.untaint.model.repair.ContainmentScope;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.Policy;
+import dev.untaint.protocol.message.ControlMessage.HoldReport;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamMessage.HoldCheck;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -49,6 +50,7 @@ final class HoldChecks {
 
     private List<Long> oldestUnfinishedIds = List.of();
     private long dependentsReportEndMillis = Long.MIN_VALUE;
+    private long oldDependentsReportEndMillis = Long.MIN_VALUE;
 
     HoldChecks(GroupTerm term, Collection<ShardSession> sessions, Collection<TraceRun> runs) {
         this.term = term;
@@ -157,6 +159,10 @@ final class HoldChecks {
                 .toArray();
         if (dependentIds.length > 0) {
             dependentsReportEndMillis = term.node.getMonotonicMillis() + REPORT_LIFETIME_MILLIS;
+            long maxIdMillis = term.node.clusterClock().findMillis().orElse(0) - HoldReport.MIN_BLOCKING_AGE_MILLIS;
+            if (Arrays.stream(dependentIds).anyMatch(id -> getTimeMillis.applyAsLong(id) <= maxIdMillis)) {
+                oldDependentsReportEndMillis = dependentsReportEndMillis;
+            }
         }
         term.node.send(shardId, new StreamMessage.HoldVerdict(check.checkId(), taintedIds.toLongArray(), dependentIds));
     }
@@ -172,6 +178,11 @@ final class HoldChecks {
     /** Returns whether a recent verdict has held an untainted request, because it depends on an unfinished one. */
     boolean hasDependentRequests() {
         return term.node.getMonotonicMillis() < dependentsReportEndMillis;
+    }
+
+    /** Returns whether such a request is old, as it is behind a chain of short commands that read their successors. */
+    boolean hasOldDependentRequests() {
+        return term.node.getMonotonicMillis() < oldDependentsReportEndMillis;
     }
 
     long getOldestMemberMillis() {

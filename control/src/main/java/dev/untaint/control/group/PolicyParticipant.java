@@ -83,6 +83,7 @@ final class PolicyParticipant {
                 holdChecks.getProgress(),
                 holdChecks.getOldestUnfinishedIds(),
                 holdChecks.hasDependentRequests(),
+                holdChecks.hasOldDependentRequests(),
                 holdChecks.getOldestMemberMillis(),
                 term.state.getExpiredBeforeMillis(),
                 term.state.getLineage().getAcceptance().timeMillis());

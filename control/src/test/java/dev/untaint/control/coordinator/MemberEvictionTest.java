@@ -92,8 +92,10 @@ class MemberEvictionTest {
                         .hasSize(active.size() + 1);
                 for (Member member : removed) {
                     assertThat(state.findConflict(member)).contains("has been removed");
-                    assertThat(state.findConflict(member.withNodeId(Member.NONE))).contains("has been removed");
-                    assertThat(state.findConflict(createMember(member.nodeId(), "other"))).contains("has been removed");
+                    assertThat(state.findConflict(member.withNodeId(Member.NONE)))
+                            .contains("has been removed");
+                    assertThat(state.findConflict(createMember(member.nodeId(), "other")))
+                            .contains("has been removed");
                 }
                 assertThat(active).allMatch(member -> state.findConflict(member).isEmpty());
             }

@@ -23,7 +23,12 @@ public final class PlacementTable {
      *
      * @param evictedIds null unless they have changed
      */
-    public record Delta(Stamp version, long fromSequence, List<Member> members, List<Assignment> assignments, @Since(13) @Nullable EvictedIds evictedIds) {}
+    public record Delta(
+            Stamp version,
+            long fromSequence,
+            List<Member> members,
+            List<Assignment> assignments,
+            @Since(13) @Nullable EvictedIds evictedIds) {}
 
     private record Versioned<T>(long sequence, T value) {}
 
@@ -62,7 +67,8 @@ public final class PlacementTable {
 
     /** Deletes the entries of {@code removed}, which are joined processes. */
     public void evictMembers(List<Member> removed) {
-        int endId = removed.stream().mapToInt(member -> member.nodeId() + 1).reduce(evictedIds.value.endId(), Math::max);
+        int endId =
+                removed.stream().mapToInt(member -> member.nodeId() + 1).reduce(evictedIds.value.endId(), Math::max);
         removed.forEach(member -> members.remove(member.nodeId()));
         List<Integer> keptIds = members.keySet().stream()
                 .filter(nodeId -> NodeIds.isJoinedNode(nodeId) && nodeId < endId)
@@ -97,7 +103,11 @@ public final class PlacementTable {
         }
         long fromSequence = knownVersion.term() == version.term() ? knownVersion.sequence() : 0;
         return new Delta(
-                version, fromSequence, listChanges(members, fromSequence), listChanges(assignments, fromSequence), evictedIds.sequence > fromSequence ? evictedIds.value : null);
+                version,
+                fromSequence,
+                listChanges(members, fromSequence),
+                listChanges(assignments, fromSequence),
+                evictedIds.sequence > fromSequence ? evictedIds.value : null);
     }
 
     /** Returns false, and changes nothing, if {@code delta} has nothing new or would leave a gap. */

@@ -59,13 +59,19 @@ public final class PlacementFollower {
         EvictedIds evictedIds = update.delta().evictedIds();
         List<Member> evicted = evictedIds == null
                 ? List.of()
-                : table.streamMembers().filter(member -> evictedIds.containsId(member.nodeId())).toList();
+                : table.streamMembers()
+                        .filter(member -> evictedIds.containsId(member.nodeId()))
+                        .toList();
         boolean changed = table.applyDelta(update.delta());
         if (changed) {
             lostRemovals.addAll(removed);
             if (!lostRemovals.isEmpty()) {
-                Set<String> removedNames = table.streamMembers().filter(PlacementFollower::isRemoved).map(Member::name).collect(Collectors.toSet());
-                lostRemovals.removeIf(lost -> removedNames.contains(lost.name()) || table.getEvictedIds().containsId(lost.nodeId()));
+                Set<String> removedNames = table.streamMembers()
+                        .filter(PlacementFollower::isRemoved)
+                        .map(Member::name)
+                        .collect(Collectors.toSet());
+                lostRemovals.removeIf(lost -> removedNames.contains(lost.name())
+                        || table.getEvictedIds().containsId(lost.nodeId()));
             }
             evicted.forEach(member -> onMember.accept(member.withState(Member.State.REMOVED)));
             update.delta().members().forEach(onMember);

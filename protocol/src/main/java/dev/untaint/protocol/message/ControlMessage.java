@@ -411,6 +411,7 @@ public sealed interface ControlMessage extends Message {
      * @param uncountedShards those that are missing from the counts
      * @param unfinishedRequestIds the oldest that the last clearance has listed
      * @param hasDependentRequests an untainted request waits for an unfinished one
+     * @param hasOldDependentRequests such a request is itself older than {@link #MIN_BLOCKING_AGE_MILLIS}
      * @param oldestMemberMillis the time of the oldest tainted request, or {@link Long#MAX_VALUE}
      * @param expiredBeforeMillis the time from which none of the group's records has expired
      * @param lossMillis the time of the group's last accepted loss, or 0
@@ -422,9 +423,13 @@ public sealed interface ControlMessage extends Message {
             Clearance.Progress clearance,
             List<Long> unfinishedRequestIds,
             boolean hasDependentRequests,
+            boolean hasOldDependentRequests,
             long oldestMemberMillis,
             long expiredBeforeMillis,
-            long lossMillis) {}
+            long lossMillis) {
+        /** A shorter wait is not reported to the operator. */
+        public static final long MIN_BLOCKING_AGE_MILLIS = 5_000;
+    }
 
     /** A message between the leaders of two logs. The metadata group and log group 0 share their node ids. */
     @Tag(124)

@@ -1,5 +1,6 @@
 package dev.untaint.shard.call;
 
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamMessage.KeyDrain;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The source shard's part in a split. While a directive names a range of keys, it holds new calls and effect attempts
@@ -19,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * directive.
  */
 public final class KeyHandover {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyHandover.class);
     private static final long POLL_MILLIS = 2;
+    private static final int MAX_LOGGED_CALLS = 5;
 
     /** A drain that follows another within this time is a further attempt of the same split. */
     private static final long MAX_RETRY_MILLIS = 30_000;
@@ -46,6 +51,9 @@ public final class KeyHandover {
 
     public void onDirective(@Nullable KeyDrain next) {
         if (!Objects.equals(drain, next)) {
+            if (drain != null && report == null) {
+                logBlockingCalls();
+            }
             if (next != null) {
                 long now = context.getMonotonicMillis();
                 firstDrainMillis = drainMillis < now - MAX_RETRY_MILLIS ? now : firstDrainMillis;
@@ -65,6 +73,22 @@ public final class KeyHandover {
         if (!polling) {
             pollDrain();
         }
+    }
+
+    private void logBlockingCalls() {
+        HandoverRule rule = createRule();
+        long now = context.getMonotonicMillis();
+        List<String> descriptions = running.values().stream()
+                .flatMap(List::stream)
+                .filter(call -> !call.hasEnded() && (call.executionEnded || !rule.canLeaveCall(call, now)))
+                .limit(MAX_LOGGED_CALLS)
+                .map(call -> "handler " + call.handler + " in request " + Ids.formatRequestId(call.request.id()))
+                .toList();
+        LOG.warn(
+                "An attempt to split {} has ended before its keys were idle; running calls: {}, running effects: {}",
+                context.info.getName(),
+                descriptions,
+                parts.effects.isAttempting(this::isDraining));
     }
 
     public boolean isDraining(String key) {

@@ -250,6 +250,29 @@ class GrowthTest {
     }
 
     @Test
+    void splitBehindALongCallNamesItsShardAndCanBeCancelled() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        ClientRequest longCall =
+                scenario.startCommand(USER, findKeyOfNewShard(), add(1), new Instruction.Sleep(8_000), add(1));
+        submitSplit();
+        scenario.waitUntil("a handover starts", durableState::isHandingOver);
+        scenario.waitUntil("the handover is aborted", () -> !durableState.isHandingOver());
+        scenario.runFor(2_000);
+
+        assertThat(scenario.getCluster().getMetadataNodes().stream()
+                        .map(node -> node.getCoordinator())
+                        .filter(coordinator -> coordinator.isLeader())
+                        .map(coordinator -> coordinator.getLayoutStatus().waitingFor()))
+                .singleElement()
+                .asString()
+                .contains("running calls", "s0-0", "cancel-change");
+
+        submitCommand(new MetadataCommand.CancelLayoutChange());
+        scenario.waitUntil("the split is cancelled", () -> !durableState.hasTransfer());
+        assertThat(scenario.waitForOutcome(longCall)).isEqualTo(Outcome.OK);
+    }
+
+    @Test
     void abortedHandoverOfASplitInterruptsNoChildThatHasFinished() {
         startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
         ServiceKey key = findKeyOfNewShard();

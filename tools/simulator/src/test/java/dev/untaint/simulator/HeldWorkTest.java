@@ -142,6 +142,25 @@ class HeldWorkTest {
     }
 
     @Test
+    void statusNamesTheShortCommandsOfAChainThatHoldsAnEffect() {
+        runOverlappingRequests(add(1), new Instruction.Sleep(2_000), GET);
+        for (int index = 0; index < 10; index++) {
+            scenario.startCommand(USER, A, add(1), new Instruction.Sleep(2_000), GET);
+            scenario.runFor(500);
+        }
+
+        assertThat(countDeliveries()).isZero();
+        assertThat(responder.listContainmentStatuses().getFirst().blockingRequestIds())
+                .isNotEmpty();
+
+        scenario.runFor(10_000);
+
+        assertThat(countDeliveries()).isOne();
+        assertThat(responder.listContainmentStatuses().getFirst().blockingRequestIds())
+                .isEmpty();
+    }
+
+    @Test
     void stoppedShardDelaysOnlyTheFirstCheck() {
         containForger();
         scenario.getShard(C).getProcess().crash();

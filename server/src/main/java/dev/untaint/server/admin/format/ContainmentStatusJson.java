@@ -55,7 +55,8 @@ public record ContainmentStatusJson(
                     + status.blockingRequestIds().stream()
                             .map(Ids::formatRequestId)
                             .collect(joining(", "))
-                    + "; `untaint abort` ends one with an idempotency key that its client has abandoned");
+                    + "; `untaint abort` ends one with an idempotency key that its client has abandoned;"
+                    + " if these ids keep changing, the wait ends with a pause of such commands, or with the lift");
         }
         if (!status.uncounted().isEmpty()) {
             warnings.add("the held counts are incomplete: there is none for " + String.join(", ", status.uncounted()));
