@@ -123,4 +123,4 @@ The block cache grew from 16 to 32 MiB, half of it for indexes and filters. A st
 
 A pass starts at a random file, which needs no stored cursor. It still takes as long as before.
 
-**Left.** The ids of joined processes are not reused. A removed process's entry is also what makes nodes refuse its name and certificate, so reuse needs a separate list of refused names.
+**Left.** The ids of joined processes are not reused. A removed process's entry is also what makes nodes refuse its name and certificate, so reuse needs a separate list of refused names. [That came later](bugs/process-ids-run-out.md).
