@@ -12,6 +12,7 @@ import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -54,7 +55,7 @@ class ReplayExplanationTest {
                                 CALL_IF_UNSET,
                                 (context, _) -> {
                                     if (context.getOrDefault(RATE, 0L) == 0) {
-                                        context.set(PRICE, context.call(GET_RATE, "rates", null));
+                                        context.set(PRICE, context.call(GET_RATE, context.key() + "-rates", null));
                                     }
                                 },
                                 PUBLIC,
@@ -83,7 +84,7 @@ class ReplayExplanationTest {
     @Test
     void followsACallThatAnEarlierReplayHasAdded() throws InterruptedException {
         cluster.call("blocker", SET_RATE, "order", 1L);
-        cluster.call("eve", SET_RATE, "rates", 99L);
+        cluster.call("eve", SET_RATE, "order-rates", 99L);
         cluster.call("ada", CALL_IF_UNSET, "order", null);
         replay("blocker");
 
@@ -122,18 +123,38 @@ class ReplayExplanationTest {
                 .containsExactlyInAnyOrder(1L, 3L);
     }
 
+    @Test
+    @ExpectedFailure(message = "the keys of the steps")
+    void requestHasTheStepsOfACalleeThatAReplayHasAdded() throws InterruptedException {
+        cluster.call("walter", SET_RATE, "late", 1L);
+        cluster.call("erin", CALL_IF_UNSET, "late", null);
+        replay("walter");
+
+        assertThat(cluster.getAdminClient()
+                        .get("/v1/requests/" + findRequestId("erin"))
+                        .required("steps")
+                        .valueStream()
+                        .map(step -> step.path("key").asString()))
+                .as("the keys of the steps")
+                .contains("late", "late-rates");
+    }
+
+    private static String findRequestId(String principal) throws InterruptedException {
+        return cluster.getAdminClient()
+                .getList("/v1/requests?principal=" + principal)
+                .getFirst()
+                .path("request_id")
+                .asString();
+    }
+
     private static String replay(String principal) throws InterruptedException {
         return cluster.repair(RepairRequest.replay(Selector.ofPrincipal(principal)))
                 .getId();
     }
 
     private static List<String> explain(String repairId, String principal) throws InterruptedException {
-        AdminClient admin = cluster.getAdminClient();
-        String requestId = admin.getList("/v1/requests?principal=" + principal)
-                .getFirst()
-                .path("request_id")
-                .asString();
-        return admin.get(AdminClient.getRepairPath(repairId) + "/explain?request_id=" + requestId)
+        return cluster.getAdminClient()
+                .get(AdminClient.getRepairPath(repairId) + "/explain?request_id=" + findRequestId(principal))
                 .path("chain")
                 .valueStream()
                 .map(link -> link.at("/request/principal").asString() + " "

@@ -16,6 +16,7 @@ import dev.untaint.analysis.selection.Resolution;
 import dev.untaint.analysis.selection.RetentionWindow;
 import dev.untaint.analysis.selection.Selection;
 import dev.untaint.analysis.selection.SelectorResolver;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.Pin;
@@ -64,6 +65,8 @@ class ListCompletenessTest extends ExpiredSenderTestBase {
         administrator.createRepair(
                 kind, nowMillis -> new Selector(FORGER, 0, nowMillis, null, null), 0, List.of(PIN), false, _ -> {});
         runWithTraffic(REVIEW_MILLIS);
+        // Without records just before the commit, an expiry ends exactly at it.
+        scenario.runFor(3_000);
         administrator.getConfirmations(1).add(Confirmation.KEEP_PINNED_WRITES);
         administrator.submitAfter(0, administrator.createApply(1, Long.MAX_VALUE));
         scenario.waitForDone();
@@ -166,6 +169,22 @@ class ListCompletenessTest extends ExpiredSenderTestBase {
 
         assertThat(resolution.markedIds()).as("the sender and its child").hasSize(2);
         assertThat(resolution.undoneCount()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the exposed queries")
+    void exposedOfAReplayLacksAQueryWhoseCheckHasTheSameResult() throws Exception {
+        scenario.runCommand(USER, A, Scenario.set(100));
+        scenario.runCommand(FORGER, A, Scenario.add(50));
+        scenario.waitForOutcome(scenario.startQuery(A, GUARD));
+        scenario.runCommand(USER, A, Scenario.add(1));
+        scenario.runFor(2_000);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(readRows(ReportPart.EXPOSED, 1, new ReportGaps()))
+                .as("the exposed queries")
+                .isEmpty();
     }
 
     private DurableState getState() {
