@@ -3,10 +3,12 @@ package dev.untaint.shard.call;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.Rerun;
 import dev.untaint.model.repair.Fork;
 import dev.untaint.model.step.CallOutput;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.protocol.message.CallMessage.WaitCause;
@@ -66,7 +68,7 @@ public final class Inbox {
                 // A closed session reports nothing: the last step may yet become durable, which the next one will know.
                 session.execute(() -> onCallEnded(call, output));
             } else {
-                onCallEnded(call, output);
+                onCallEnded(call, convertEnd(call, output));
             }
         }
 
@@ -171,6 +173,17 @@ public final class Inbox {
             addUsage(1, call);
             parts.runner.startRoot(call);
         }
+    }
+
+    /**
+     * Returns the end of a child request for its marker and its sender. If a retirement has failed it, that is an
+     * interruption, which the sender lists. A reconciler's descendant has a worklist row instead.
+     */
+    static CallOutput convertEnd(Call call, CallOutput output) {
+        boolean isRefused = DeploymentHistory.isRefusal(new RecordedOutput(output.outcome(), output.body()));
+        return isRefused && !call.request.isReconcilerDescendant()
+                ? CallOutput.createFailure(Outcome.UNAVAILABLE, output.getMessage())
+                : output;
     }
 
     private void onCallEnded(Call call, CallOutput output) {

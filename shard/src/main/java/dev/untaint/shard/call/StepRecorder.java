@@ -309,9 +309,10 @@ final class StepRecorder {
                     StreamRecord.MissedCommand.limitInput(call.input),
                     Reconciliations.truncateError(output.getMessage())));
         }
-        if (call.childDueMillis != 0 && call.stepCount > 1) {
+        Outcome markerOutcome = Inbox.convertEnd(call, output).outcome();
+        if (call.childDueMillis != 0 && (call.stepCount > 1 || markerOutcome != output.outcome())) {
             call.markerPosition = session.stream.appendAttached(
-                    new StreamRecord.ChildFinished(id, call.childDueMillis, output.outcome()));
+                    new StreamRecord.ChildFinished(id, call.childDueMillis, markerOutcome));
         } else if (call.childDueMillis == 0 && output.outcome() == Outcome.OUTCOME_UNKNOWN) {
             parts.outbox.interruptedChildren.add(
                     new ChildSummary(

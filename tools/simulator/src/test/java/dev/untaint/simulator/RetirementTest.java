@@ -13,13 +13,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.topology.LayoutChange;
+import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the retirement of the service of {@code B} does to requests that it has accepted before. */
 class RetirementTest {
@@ -82,6 +87,31 @@ class RetirementTest {
         setRetired(false);
 
         assertThat(scenario.readField(payee)).as("the balance of the payee").isEqualTo(new Value.Int(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void childThatARetirementFailsIsListed(boolean callsBack, boolean isDeliveredAgain) {
+        Program credit = Program.createCommand(new ServiceKey(B.service(), "payee"), add(1));
+        Instruction refused =
+                callsBack ? call(Program.createCommand(A, call(credit))) : new Instruction.Send(credit, 0);
+        scenario.runCommand(USER, A, new Instruction.Send(Program.createCommand(B, add(-1), refused), 3_000));
+        var ends = scenario.holdMessages(
+                envelope -> isDeliveredAgain && envelope.message() instanceof CallMessage.ChildEnded);
+
+        setRetired(true);
+        scenario.runFor(5_000);
+        if (isDeliveredAgain) {
+            scenario.getShard(B).getProcess().crash();
+            scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+        }
+        ends.discard();
+        scenario.runFor(30_000);
+        setRetired(false);
+
+        assertThat(scenario.listDurableRecords(A, StreamRecord.RequestInterrupted.class))
+                .hasSize(1);
+        scenario.assertPromisesHold();
     }
 
     private Outcome runKeyedCommand(String idempotencyKey) {

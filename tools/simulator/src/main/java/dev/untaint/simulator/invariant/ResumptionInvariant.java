@@ -1,5 +1,6 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.StepDetails;
@@ -12,6 +13,7 @@ import dev.untaint.simulator.workload.Program;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * No step of any request has two records, and no request is listed as interrupted. Every step of a child request that
  * is not undone, and of an acknowledged command with an idempotency key, has one, up to where its program ends.
  * A call is exempt if its caller has recorded, as the reply to it, that the callee's service is retired.
+ * A child that fails with such a refusal is the only exception, and must be listed.
  */
 final class ResumptionInvariant implements Invariant {
     private record StepId(long requestId, String callPath, int stepIndex) {}
@@ -50,9 +53,26 @@ final class ResumptionInvariant implements Invariant {
             }
         });
 
-        run.forEachRecord(StreamRecord.RequestInterrupted.class, (_, record) -> report.accept("it has " + record));
+        Set<Long> refusedIds = steps.values().stream()
+                .filter(ResumptionInvariant::endsRefusedChild)
+                .map(step -> step.request().id())
+                .collect(Collectors.toSet());
+        Set<Long> listedIds = new HashSet<>();
+        run.forEachRecord(
+                StreamRecord.RequestStopped.class,
+                (_, record) -> listedIds.add(record.entry().request().id()));
+        run.forEachRecord(StreamRecord.RequestInterrupted.class, (_, record) -> {
+            if (!listedIds.add(record.request().id())
+                    || !refusedIds.contains(record.request().id())) {
+                report.accept("it has " + record);
+            }
+        });
         for (SentChild child : SentChild.listAll(run.getDurableState())) {
             if (run.model().getClosures().stream().noneMatch(child::isRemovedBy)) {
+                if (refusedIds.contains(child.request().id())
+                        && !listedIds.contains(child.request().id())) {
+                    report.accept("a retirement has failed " + child.request() + ", which is not listed");
+                }
                 new ProgramCheck(steps, child.request().id(), report)
                         .checkRequest(
                                 run, run.calls().decodeProgram(child.send().input()));
@@ -73,6 +93,16 @@ final class ResumptionInvariant implements Invariant {
                         .checkRequest(run, request.getProgram());
             }
         }
+    }
+
+    /** A reconciler's descendant has a worklist row instead. */
+    private static boolean endsRefusedChild(StreamRecord.Step step) {
+        byte[] message = step.details().output();
+        return step.request().parentId() != Ids.NONE
+                && !step.request().isReconcilerDescendant()
+                && step.outcome() == Outcome.INVALID_REQUEST
+                && message != null
+                && new String(message, StandardCharsets.UTF_8).endsWith(" is retired");
     }
 
     private record ProgramCheck(Map<StepId, StreamRecord.Step> steps, long requestId, Consumer<String> report) {
