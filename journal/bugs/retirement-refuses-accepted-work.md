@@ -9,8 +9,9 @@ A retirement no longer applies to a call from the service itself, live, in a rer
 A rerun's new call gets the new rule whatever its time: the old one would only leave the request half done.
 
 Still open: the child's `send` to its service is refused, and so is a call that returns to it through another service. Accepting sends would keep a recurring job running for ever.
-Listing the child as interrupted needs its failure's message at the sender, which a repeated delivery does not get.
+Such a child is listed as interrupted. A repeated delivery gets only the outcome in the child's marker, so that has `UNAVAILABLE`. Its step keeps `INVALID_REQUEST`, which a replay must reproduce.
+Listing it at the receiver was rejected, since the list and its dismissals belong to senders. A handler that replaces the refusal by an error of its own is not listed.
 
-**Test.** `RetirementTest.repeatedCommandGetsItsResponse`, `sentChildCanCallItsOwnService` and `rerunOfASentChildCanCallItsOwnService`, and the expected failure `sentChildCanSendToItsOwnService`.
+**Test.** `ResumptionInvariant` requires that entry. `RetirementTest.childThatARetirementFailsIsListed`, `repeatedCommandGetsItsResponse`, `sentChildCanCallItsOwnService` and `rerunOfASentChildCanCallItsOwnService`, and the expected failure `sentChildCanSendToItsOwnService`.
 
 **Cost.** While a retired service's shard has no owner, a keyed command gets the error of an outage instead of 400.
