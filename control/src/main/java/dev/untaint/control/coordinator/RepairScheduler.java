@@ -194,7 +194,8 @@ final class RepairScheduler {
                         .toList());
         engineRemovalIds.retainAll(selectedIds);
         runs.values()
-                .removeIf(run -> !run.tryFollowLeaders(leaders, term.node.getMonotonicMillis(), term::createStamp)
+                .removeIf(run -> precedesLoss(run.getSetup())
+                        || !run.tryFollowLeaders(leaders, term.node.getMonotonicMillis(), term::createStamp)
                         || !run.getSetup().declaredTypes().equals(state.getDeclaredTypes())
                         || run.getSetup().epoch() != epoch + 1
                         || (run.getPhase() != ControlMessage.RunPhase.TRACE
@@ -245,6 +246,12 @@ final class RepairScheduler {
         runs.put(
                 setup.repairId(),
                 new RunControl(term.createStamp(), setup, groups, applying, nowMillis, term::getClusterMillis));
+    }
+
+    /** A successor could not continue such a run, since the survivors' messages name records that it has lost. */
+    private boolean precedesLoss(ControlMessage.RunSetup setup) {
+        EngineSetup engine = setup.engine();
+        return engine != null && engine.lossMillis() < groups.getLossMillis();
     }
 
     private boolean hasRunWithCurrentPins(Repair repair) {

@@ -127,6 +127,32 @@ class LostReplayTest {
         assertThat(scenario.readField(intact)).isEqualTo(new Value.Int(80));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void planIsComputedAnewAfterALoss(boolean changesCoordinator) {
+        var scenario = new Scenario();
+        GroupBackup backup = forgeRate(scenario);
+        scenario.runCommand(USER, A, call(Program.createQuery(B, GET)), ADD_REGISTER);
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        administrator.createRepair(
+                RepairKind.REPLAY, now -> new Selector(FORGER, 0, now, null, null), 0, List.of(), false, _ -> {});
+        scenario.runFor(3_000);
+        long repairId = listStatuses(scenario).getFirst().repair().id();
+
+        backup.restore();
+        scenario.runFor(20_000);
+        if (changesCoordinator) {
+            scenario.getCluster().getMetadataLog().electLeader();
+        }
+        backup.acceptLoss();
+        scenario.runFor(15_000);
+
+        assertThat(listStatuses(scenario).getFirst().repair().state()).isInstanceOf(Repair.Unapplied.class);
+        administrator.submitAfter(0, administrator.createApply(repairId, Long.MAX_VALUE));
+        scenario.waitForDone();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(80));
+    }
+
     /** Returns a backup of the group of {@code B}, which has a forged rate. */
     private static GroupBackup forgeRate(Scenario scenario) {
         scenario.runCommand(USER, B, set(80));
