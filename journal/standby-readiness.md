@@ -23,4 +23,6 @@ The check must never keep a whole service unready. So it leaves out:
 The list is computed in a round of planning and names the receiver's process id. A cached list could be from before a crash, and count the earlier process's copies as current.
 It goes only to starting processes and to those with a spare copy, so a healthy cluster sends none.
 
+A process strikes its own current copies from the list. At first it waited for an empty list, and so was unready for half a second after the status showed it as a current standby. `JoinTest` found that.
+
 **Left.** While another process of the service is down, a restarted one waits until that one's standbys are replaced and filled. That holds a rolling restart back, as it should, and also keeps the process out of the load balancer.

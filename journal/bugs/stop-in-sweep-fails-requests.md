@@ -6,6 +6,6 @@
 - **Fix.** Each handover waits from a repair's fence to the end of its work on the shard. For a stop, that work runs without the coordinator's work share.
   The wait ends if the work has not advanced for 5 s, since a blocked repair may need this very deployment. A stop waits for at most 35 s.
 - **Not chosen:** staging each feed on the standby too. It would double what leaders send and what processes hold in every repair, for a stop that can wait.
-- **Cost.** A stop, a drain or a move for balance takes longer during a repair.
+- **Cost.** A stop, a drain or a move for balance takes longer during a repair. In the tester's case it took 27 s on four shared cores, and the slowest command 0.9 s.
 - **Left.** A crash in mid-sweep, or a stop whose sweep needs over 35 s, still makes the new owner load the feed first. A drain has no such limit.
 - **Test.** `StandbyTest.stopFinishesTheWorkOfARepairFirst`.

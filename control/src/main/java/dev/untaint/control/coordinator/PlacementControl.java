@@ -227,8 +227,9 @@ final class PlacementControl {
         if (mayBalance) {
             nextBalanceRoundMillis = nowMillis + PLAN_INTERVAL_MILLIS;
         }
-        boolean sendsStandbyLists = nowMillis >= nextStandbyListMillis && !awaitsHeartbeats();
-        if (sendsStandbyLists) {
+        boolean hasAllReports = !awaitsHeartbeats();
+        boolean areStandbyListsDue = nowMillis >= nextStandbyListMillis;
+        if (areStandbyListsDue) {
             nextStandbyListMillis = nowMillis + PLAN_INTERVAL_MILLIS;
         }
         List<Assignment> changes = new ArrayList<>();
@@ -250,13 +251,14 @@ final class PlacementControl {
                                     && planner.startBalancingMove(this::isStable, callsByHost))) {
                         nextBalanceMillisByService.put(service, nowMillis + BALANCE_PAUSE_MILLIS);
                     }
-                    if (sendsStandbyLists) {
-                        List<Assignment> missing = planner.listWithoutCurrentStandby();
-                        members.forEach(member -> sendMissingStandbys(member.nodeId(), missing));
-                    }
+                    int changeCount = changes.size();
                     planner.getAssignments().stream()
                             .filter(next -> !next.equals(table.getAssignment(next.shardId())))
                             .forEach(changes::add);
+                    if (hasAllReports && (areStandbyListsDue || changes.size() > changeCount)) {
+                        List<Assignment> missing = planner.listWithoutCurrentStandby();
+                        members.forEach(member -> sendMissingStandbys(member.nodeId(), missing));
+                    }
                 });
         if (!changes.isEmpty()) {
             propose(new MetadataCommand.SaveAssignments(changes, moves));

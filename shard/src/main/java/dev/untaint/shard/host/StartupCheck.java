@@ -13,7 +13,7 @@ final class StartupCheck {
     /** Without a list from the coordinator for this long, only the process's own copies count. */
     private static final long LIST_TIMEOUT_MILLIS = 8_000;
 
-    private List<Integer> missingShardIds = List.of();
+    private @Nullable List<Integer> missingShardIds;
     private long listMillis;
     private boolean hasFollowedHome;
     private boolean passed;
@@ -25,7 +25,6 @@ final class StartupCheck {
     void onMissingStandbys(List<Integer> shardIds, long nowMillis) {
         missingShardIds = shardIds;
         listMillis = nowMillis;
-        passed |= shardIds.isEmpty();
     }
 
     /** Call it at each tick, and before {@link #isPassed} decides a response. */
@@ -37,9 +36,18 @@ final class StartupCheck {
         // No peer has taken the home shard, so this is the start of the service, or of its only process.
         boolean isColdStart = home != null && !hasFollowedHome && home.shard.isServing();
         passed = isColdStart
+                || (missingShardIds != null && listCurrentShardIds(shards).containsAll(missingShardIds))
                 || (nowMillis - listMillis >= LIST_TIMEOUT_MILLIS
                         && shards.stream().anyMatch(HostedShard::isReady)
                         && shards.stream().noneMatch(hosted -> hosted.getRole() == ShardReport.Role.CATCHING_UP));
+    }
+
+    /** The process knows its own copies before the coordinator does. */
+    private static List<Integer> listCurrentShardIds(Collection<HostedShard> shards) {
+        return shards.stream()
+                .filter(hosted -> hosted.getRole() == ShardReport.Role.STANDBY)
+                .map(HostedShard::getId)
+                .toList();
     }
 
     boolean isPassed() {
@@ -47,7 +55,7 @@ final class StartupCheck {
     }
 
     String describeWait() {
-        return missingShardIds.isEmpty()
+        return missingShardIds == null
                 ? "the process does not know yet whether its service's shards have current standbys"
                 : "the standbys of " + missingShardIds.size() + " of the service's shards are not current yet";
     }
