@@ -3,8 +3,8 @@
 **Problem.** A replica that has missed the retained log copies the files of a checkpoint whose digests it lacks. Index runs differed between replicas after any restart, so it copied
 all of them: 1.2 TB at full retention. The goal is at most twice what it missed.
 
-**Result.** Built and tested in `618cb8fe`, and **not merged**. A store of an earlier release would merge its existing runs again, and no trace was timed with the new files.
-It needs a rule that leaves unaligned runs alone, such as the growth of 3.5 that a merge by size requires.
+**Result.** Built and tested in `618cb8fe`, and at first not merged: a store of an earlier release would have merged its existing runs again.
+It was [merged later](bugs/lagging-replica-copies-all-indexes.md), with a rule that leaves unaligned runs alone.
 
 **Method.** Two histories with memtables of 40 KB get the same records, and one restarts after every 3,000. The other then gets 6,000 more, about 1 MB of files. The figure is the size of its files that the first lacks.
 

@@ -15,7 +15,7 @@ One corrupt page discarded a replica, which needed both peers intact. Two replic
 | **Entries of the Raft log from the peers' files** | Chosen for the log, whose open segment changes. A later matching checksum proves the entries, by log matching. |
 
 Data files were merged by size, so one different checkpoint made all later files differ. They are now merged into aligned ranges.
-Index runs, 39% of the bytes, [still differ](equal-index-runs.md).
+Index runs, 39% of the bytes, [followed later](equal-index-runs.md).
 
 ## What failed
 

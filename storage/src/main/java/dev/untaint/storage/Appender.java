@@ -5,6 +5,8 @@ import dev.untaint.analysis.history.RecordIndexer;
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.record.RecordView;
+import dev.untaint.protocol.environment.CorruptHistoryException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Adds frames and postings to the last memtable, and starts a new one when that is full. Owner thread only. */
@@ -34,6 +36,32 @@ final class Appender {
         this.table = catalog.getVersion().getMemTables().getLast();
         this.maxTick = maxTick;
         updateRangeEnd();
+        nextBoundaryOffset = findNextBoundaryOffset(table.getStartOffset());
+    }
+
+    /** Continues the boundaries of a restored history, so that they are the same on all replicas. */
+    private long findNextBoundaryOffset(long endOffset) {
+        LongArrayList boundaries = new LongArrayList();
+        Lookup lookup = new Lookup();
+        lookup.type = IndexType.BOUNDARY;
+        lookup.term = IndexType.ONLY_TERM;
+        lookup.key = lookup.type.getKey(lookup.term);
+        lookup.fromOffset = Math.max(0, endOffset - IndexType.BOUNDARY_BYTES);
+        lookup.toOffset = endOffset;
+        lookup.setResult(boundaries, Integer.MAX_VALUE, false, null);
+        try {
+            catalog.getVersion().findPostings(lookup);
+        } catch (CorruptHistoryException _) {
+            return 0; // An additional boundary only makes one run differ. The scrubber reports the file.
+        }
+        return boundaries.isEmpty() ? 0 : getNextBoundaryOffset(boundaries.topLong());
+    }
+
+    /** The first record of each small range is a boundary, whichever ones a replica has had before. */
+    private long getNextBoundaryOffset(long boundaryOffset) {
+        return Math.min(
+                boundaryOffset + IndexType.BOUNDARY_BYTES,
+                AlignedMergePolicy.create(maxMemTableBytes).getRangeEndOffset(boundaryOffset));
     }
 
     static long getTick(long timeMillis) {
@@ -99,7 +127,7 @@ final class Appender {
             table.addPosting(IndexType.TIME, tick, write);
         }
         if (table.getEndOffset() >= nextBoundaryOffset) {
-            nextBoundaryOffset = table.getEndOffset() + IndexType.BOUNDARY_BYTES;
+            nextBoundaryOffset = getNextBoundaryOffset(table.getEndOffset());
             table.addPosting(IndexType.BOUNDARY, IndexType.ONLY_TERM, write);
         }
     }
@@ -115,7 +143,6 @@ final class Appender {
         long preferredBytes = Math.max(MIN_MEM_TABLE_BYTES, 4L * table.getUsedCapacityBytes());
         table = new MemTable(table.getEndOffset(), (int)
                 Math.max(requiredBytes, Math.min(preferredBytes, HistoryOptions.limitToHeap(maxMemTableBytes))));
-        nextBoundaryOffset = 0;
         updateRangeEnd();
         catalog.addMemTable(table);
         sealer.wakeUp();

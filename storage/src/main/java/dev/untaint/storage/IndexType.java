@@ -19,7 +19,7 @@ enum IndexType {
     STREAM(true),
     /** By time tick: the record that raised the history's maximum time to that tick. */
     TIME(false),
-    /** Has one key: the first record of each memtable, and the first that is {@link #BOUNDARY_BYTES} after the last. */
+    /** Has one key: the first record that is {@link #BOUNDARY_BYTES} after the last one, and possibly others. */
     BOUNDARY(false),
     /** Has one key: the query batches. */
     QUERY_BATCH(false);

@@ -5,13 +5,9 @@ import java.util.function.Predicate;
 
 /**
  * Size-tiered merging of consecutive files. A merge makes its largest input at least {@code minGrowth} times larger, so
- * each byte is rewritten, and the files of a range number, logarithmically in the size of the history. A merge that
- * reaches half of {@code maxBytes} needs only a growth of 2, so the final files are never much smaller than that.
+ * each byte is rewritten, and the files of a range number, logarithmically in the size of that range.
  */
-record MergePolicy(double minGrowth, long maxBytes) implements MergeSelector {
-    /** Every run costs each lookup a probe, so runs are merged early. */
-    static final MergePolicy INDEX = new MergePolicy(3.5, 16L << 30);
-
+record MergePolicy(double minGrowth) implements MergeSelector {
     private static final int MAX_INPUT_COUNT = 128;
 
     static long sumBytes(List<? extends HistoryFile> files) {
@@ -23,7 +19,7 @@ record MergePolicy(double minGrowth, long maxBytes) implements MergeSelector {
     public <T extends HistoryFile> List<T> selectInputs(
             List<T> files, Predicate<HistoryFile> isMergeable, long limitBytes) {
         List<T> best = List.of();
-        long maxSumBytes = Math.min(maxBytes, limitBytes);
+        long maxSumBytes = limitBytes;
         for (int first = 0; first < files.size(); first++) {
             long sumBytes = 0;
             long largestBytes = 0;
@@ -34,13 +30,13 @@ record MergePolicy(double minGrowth, long maxBytes) implements MergeSelector {
                 if (sumBytes > maxSumBytes || !isMergeable.test(files.get(last))) {
                     break;
                 }
-                if (sumBytes >= (2 * sumBytes > maxBytes ? 2 : minGrowth) * largestBytes) {
+                if (sumBytes >= minGrowth * largestBytes) {
                     best = files.subList(first, last + 1);
                     maxSumBytes = sumBytes - 1;
                 }
             }
         }
-        return best.isEmpty() ? best : addSmallPredecessors(files, best, isMergeable, Math.min(maxBytes, limitBytes));
+        return best.isEmpty() ? best : addSmallPredecessors(files, best, isMergeable, limitBytes);
     }
 
     /** No smallest merge would ever include a small file before larger ones, so such files would accumulate. */

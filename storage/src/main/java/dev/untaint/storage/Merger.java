@@ -14,30 +14,40 @@ final class Merger {
 
     private final Catalog catalog;
     private final FileDirectory directory;
+    private final RunRebuilder rebuilder;
     private final AlignedMergePolicy dataPolicy;
+    private final IndexMergePolicy indexPolicy;
 
-    Merger(Catalog catalog, FileDirectory directory, int maxMemTableBytes) {
+    Merger(Catalog catalog, FileDirectory directory, RunRebuilder rebuilder, int maxMemTableBytes) {
+        this.rebuilder = rebuilder;
         this.dataPolicy = AlignedMergePolicy.create(maxMemTableBytes);
+        this.indexPolicy = IndexMergePolicy.create(maxMemTableBytes);
         this.catalog = catalog;
         this.directory = directory;
     }
 
     /** Runs at most one merge of each kind, each of at most {@code limitBytes}, and returns whether it ran any. */
     boolean mergeFiles(long limitBytes) throws IOException {
-        boolean mergedRuns = merge(IndexRun.class, MergePolicy.INDEX, limitBytes, this::mergeRuns);
+        boolean mergedRuns = merge(IndexRun.class, indexPolicy, limitBytes, this::mergeRuns);
         boolean mergedData = merge(DataFile.class, dataPolicy, limitBytes, directory::createDataFile);
         return mergedRuns || mergedData;
     }
 
     /** Returns whether a merge is running, or could start. */
     boolean hasWork() throws IOException {
-        return !selectInputs(IndexRun.class, MergePolicy.INDEX, Long.MAX_VALUE).isEmpty()
+        return !selectInputs(IndexRun.class, indexPolicy, Long.MAX_VALUE).isEmpty()
                 || !selectInputs(DataFile.class, dataPolicy, Long.MAX_VALUE).isEmpty()
                 || catalog.hasClaimedFiles();
     }
 
     private IndexRun mergeRuns(List<IndexRun> runs) throws IOException {
-        return directory.createIndexRun(runs, MergingCursor.mergeRuns(runs), MergedColumns.of(runs));
+        // Later merges have equal inputs on all replicas. This one must not depend on where the memtables ended.
+        IndexRun rebuilt = rebuilder.isEnabled() && indexPolicy.isWholeSmallRange(runs)
+                ? rebuilder.rebuildRuns(runs, MergingCursor.mergeRunsCanonically(runs))
+                : null;
+        return rebuilt != null
+                ? rebuilt
+                : directory.createIndexRun(runs, MergingCursor.mergeRuns(runs), MergedColumns.of(runs));
     }
 
     private <T extends HistoryFile> List<T> selectInputs(Class<T> type, MergeSelector policy, long limitBytes)

@@ -29,6 +29,25 @@ final class MergingCursor implements PostingCursor {
         return type -> merge(runs.stream().map(run -> run.getSection(type)).toList());
     }
 
+    /** Like {@link #mergeRuns}, but counts the distinct keys in an earlier pass, since they size the filter. */
+    static Function<IndexType, SortedPostings> mergeRunsCanonically(List<IndexRun> runs) {
+        Function<IndexType, SortedPostings> merge = mergeRuns(runs);
+        return type -> {
+            SortedPostings postings = merge.apply(type);
+            long keyCount = type.isHashed() ? countKeys(merge.apply(type).cursor()) : postings.maxKeyCount();
+            return new SortedPostings(
+                    postings.cursor(), postings.postingCount(), keyCount, postings.minKey(), postings.maxKey());
+        };
+    }
+
+    private static long countKeys(PostingCursor cursor) {
+        long keyCount = 0;
+        for (long previousKey = 0; cursor.next(); previousKey = cursor.getKey()) {
+            keyCount += keyCount == 0 || cursor.getKey() != previousKey ? 1 : 0;
+        }
+        return keyCount;
+    }
+
     /** Returns the index of the first minimum among {@code count} keys. */
     static int findSmallest(long[] keys, int count) {
         // The comparisons are unpredictable, so they use a flat array, in which they can become conditional moves.

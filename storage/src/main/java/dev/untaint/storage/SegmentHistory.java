@@ -45,7 +45,7 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
     private final Appender appender;
     private final Fetcher fetcher;
     private final Merger merger;
-    private final RunUpgrader upgrader;
+    private final RunRebuilder rebuilder;
     private final List<Worker> workers;
     private boolean closed;
 
@@ -64,8 +64,9 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
         this.appender = new Appender(catalog, sealer, indexer, options.maxMemTableBytes(), maxTick);
         this.snapshotter = new Snapshotter(catalog, snapshots, options.maxMemTableBytes() / 2);
         Expirer expirer = new Expirer(catalog, base, snapshots, options.foldPause());
-        this.merger = new Merger(catalog, directory, options.maxMemTableBytes());
-        this.upgrader = new RunUpgrader(catalog, directory, indexer, options.maxMemTableBytes());
+        this.rebuilder = new RunRebuilder(catalog, directory, indexer, options.maxMemTableBytes());
+        this.merger = new Merger(catalog, directory, rebuilder, options.maxMemTableBytes());
+        RunUpgrader upgrader = new RunUpgrader(catalog, directory, rebuilder);
         Scrubber scrubber = new Scrubber(catalog, List.of(base, snapshots));
         this.fetcher = new Fetcher(catalog, base, snapshotter, expirer);
         this.workers = List.of(
@@ -183,9 +184,12 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
         }
     }
 
-    /** Starts adding columns to the runs of earlier releases. Call it once all copied streams are registered. */
-    public void startUpgrade() {
-        upgrader.enable();
+    /**
+     * Starts deriving columns from stored records: for the runs of earlier releases, and for runs that are the same on
+     * all replicas. Call it once all copied streams are registered.
+     */
+    public void enableRebuilds() {
+        rebuilder.enable();
     }
 
     /** Returns once no seal, merge or snapshot is pending. It is for tools that write a history and then measure it. */

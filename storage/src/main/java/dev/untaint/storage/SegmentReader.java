@@ -311,6 +311,10 @@ final class SegmentReader implements HistoryReader {
     private long findBoundary(long offset) {
         LongArrayList boundaries = new LongArrayList();
         findStoredOffsets(IndexType.BOUNDARY, IndexType.ONLY_TERM, offset - IndexType.BOUNDARY_BYTES, 1, boundaries);
+        long firstOffset = catalog.getVersion().getFirstOffset();
+        if (offset - IndexType.BOUNDARY_BYTES <= firstOffset) {
+            return firstOffset; // The boundary may have been deleted, also during the lookup.
+        }
         return boundaries.isEmpty() ? Long.MAX_VALUE : boundaries.getLong(0);
     }
 

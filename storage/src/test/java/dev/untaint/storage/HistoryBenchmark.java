@@ -53,6 +53,7 @@ final class HistoryBenchmark {
         int stepCount = Integer.parseInt(arguments[1]);
         SyntheticHistory input = new SyntheticHistory(stepCount, Integer.parseInt(arguments[2]));
         try (SegmentHistory history = openHistory(directory.resolve("warm"), null)) {
+            history.enableRebuilds();
             measureAppends(history, input, stepCount);
             history.captureCheckpoint().writeTo(checkpoint);
             printResult("bytes per step", history.getDiskBytes(), stepCount);
@@ -92,7 +93,10 @@ final class HistoryBenchmark {
 
     private static boolean hasBackgroundWork(Version version) {
         return version.getMemTables().size() > 1
-                || hasMerge(MergePolicy.INDEX, version.getFiles(IndexRun.class))
+                || hasMerge(
+                        IndexMergePolicy.create(
+                                HistoryOptions.createDefault(true).maxMemTableBytes()),
+                        version.getFiles(IndexRun.class))
                 || hasMerge(
                         AlignedMergePolicy.create(
                                 HistoryOptions.createDefault(true).maxMemTableBytes()),

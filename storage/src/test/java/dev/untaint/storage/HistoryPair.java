@@ -69,6 +69,7 @@ final class HistoryPair implements AutoCloseable {
         this.random = new Random(seed);
         this.records = new RandomRecords(seed);
         this.actual = openHistory(null);
+        actual.enableRebuilds();
     }
 
     /** Returns a shard's store as it rebuilds it from fetches, in hexadecimal. */
@@ -159,6 +160,11 @@ final class HistoryPair implements AutoCloseable {
     }
 
     void reopen(Snapshot snapshot) throws IOException {
+        reopenWithoutRebuilds(snapshot);
+        actual.enableRebuilds();
+    }
+
+    void reopenWithoutRebuilds(Snapshot snapshot) throws IOException {
         actual.close();
         actual = openHistory(snapshot.directory());
         model = snapshot.model().copy();

@@ -23,13 +23,13 @@ class RunUpgraderTest {
             pair.appendRecords(2_000);
             pair.assertEqualResponses();
 
-            pair.actual.startUpgrade();
+            pair.actual.enableRebuilds();
             pair.assertEqualResponses();
             await().atMost(TIMEOUT).until(() -> countRunsWithoutColumns(pair) == 0);
             pair.actual.waitUntilSettled();
             assertThat(pair.getWorkingDirectory()).isDirectoryNotContaining("glob:**.part");
 
-            pair.reopen(pair.writeCheckpoint(() -> {}));
+            pair.reopenWithoutRebuilds(pair.writeCheckpoint(() -> {}));
             assertThat(countRunsWithoutColumns(pair)).isZero();
             pair.assertEqualResponses();
             assertThat(pair.failures).isEmpty();
@@ -40,9 +40,9 @@ class RunUpgraderTest {
     void upgradeSurvivesARestartAndExpiry() throws Exception {
         try (HistoryPair pair = new HistoryPair(directory, 2, HistoryPair.SMALL_FILES)) {
             openVersion1Runs(pair);
-            pair.actual.startUpgrade();
-            pair.reopen(pair.writeCheckpoint(() -> pair.appendRecords(3_000)));
-            pair.actual.startUpgrade();
+            pair.actual.enableRebuilds();
+            pair.reopenWithoutRebuilds(pair.writeCheckpoint(() -> pair.appendRecords(3_000)));
+            pair.actual.enableRebuilds();
             pair.expire(0.3);
             pair.assertEqualResponses();
             pair.expire(1);
@@ -57,7 +57,7 @@ class RunUpgraderTest {
         pair.actual.waitUntilSettled();
         HistoryPair.Snapshot snapshot = pair.writeCheckpoint(() -> {});
         Version1Runs.convertCheckpoint(snapshot.directory());
-        pair.reopen(snapshot);
+        pair.reopenWithoutRebuilds(snapshot);
     }
 
     private static long countRunsWithoutColumns(HistoryPair pair) {

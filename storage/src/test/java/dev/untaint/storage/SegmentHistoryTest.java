@@ -11,13 +11,16 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -91,6 +94,63 @@ class SegmentHistoryTest {
                     .toList();
             assertThat(paths.getFirst()).hasSameBinaryContentAs(paths.getLast());
         }
+    }
+
+    @Test
+    void returningReplicaLacksOnlyTheFilesOfTheRangesThatItHasMissed() throws IOException, InterruptedException {
+        try (HistoryPair leader = new HistoryPair(directory.resolve("leader"), 1, HistoryPair.SMALL_FILES);
+                HistoryPair replica = new HistoryPair(directory.resolve("replica"), 1, HistoryPair.SMALL_FILES)) {
+            for (int round = 0; round < 10; round++) {
+                leader.appendRecords(3_000);
+                replica.appendRecords(3_000);
+                replica.actual.waitUntilSettled();
+                replica.reopen(replica.writeCheckpoint(() -> {}));
+            }
+            leader.appendRecords(3_000);
+            leader.appendRecords(3_000);
+
+            Set<ByteBuffer> replicaFiles = readMergedFiles(replica);
+            Set<ByteBuffer> missingFiles = readMergedFiles(leader);
+            long missedBytes = sumBytes(missingFiles) - sumBytes(replicaFiles);
+            missingFiles.removeAll(replicaFiles);
+            assertThat(sumBytes(missingFiles)).isBetween(missedBytes, 2 * missedBytes);
+        }
+    }
+
+    /** For another size of ranges, the runs of this history are as unaligned as those of an earlier release. */
+    @Test
+    void largeUnalignedRunIsMergedOnlyIfThatEnlargesIt() throws IOException, InterruptedException {
+        try (HistoryPair pair = new HistoryPair(directory, 1, HistoryPair.SMALL_FILES)) {
+            pair.appendRecords(30_000);
+            pair.actual.waitUntilSettled();
+            List<IndexRun> runs = pair.actual.getVersion().getIndexRuns();
+            for (int memTableBytes = 100; memTableBytes < 3_000; memTableBytes++) {
+                IndexMergePolicy policy = IndexMergePolicy.create(memTableBytes);
+                List<IndexRun> inputs = policy.selectInputs(runs, _ -> true, Long.MAX_VALUE);
+                long smallRangeBytes = policy.completeRanges().smallRangeBytes();
+                for (IndexRun input : inputs) {
+                    if (inputs.getLast().getEndOffset() % (4 * smallRangeBytes) >= smallRangeBytes
+                            && input.getEndOffset() - input.getStartOffset() > 2 * smallRangeBytes) {
+                        assertThat(MergePolicy.sumBytes(inputs))
+                                .isGreaterThan(3 * MergePolicy.sumBytes(List.of(input)));
+                    }
+                }
+            }
+        }
+    }
+
+    private static Set<ByteBuffer> readMergedFiles(HistoryPair pair) throws IOException, InterruptedException {
+        pair.writeCheckpoint(() -> {});
+        pair.actual.waitUntilSettled();
+        Set<ByteBuffer> contents = new HashSet<>();
+        for (HistoryFile file : pair.actual.getVersion().getFiles()) {
+            contents.add(ByteBuffer.wrap(Files.readAllBytes(file.getFile().getPath())));
+        }
+        return contents;
+    }
+
+    private static long sumBytes(Set<ByteBuffer> contents) {
+        return contents.stream().mapToLong(ByteBuffer::capacity).sum();
     }
 
     @Test

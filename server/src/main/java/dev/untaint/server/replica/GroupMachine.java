@@ -51,7 +51,7 @@ final class GroupMachine extends HostedMachine<LogGroup> {
                 log::restartStateMachine);
         FailureGuard guard = new FailureGuard(node.environment(), log::restartStateMachine);
         LogGroup group = new LogGroup(node.withEnvironment(guard.createEnvironment()), log, snapshot, history);
-        history.startUpgrade();
+        history.enableRebuilds();
         return new GroupMachine(group, guard, node.clusterClock(), history, files);
     }
 
