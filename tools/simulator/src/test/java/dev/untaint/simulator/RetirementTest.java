@@ -19,12 +19,15 @@ import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the retirement of the service of {@code B} does to requests that it has accepted before. */
 class RetirementTest {
@@ -111,6 +114,33 @@ class RetirementTest {
 
         assertThat(scenario.listDurableRecords(A, StreamRecord.RequestInterrupted.class))
                 .hasSize(1);
+        scenario.assertPromisesHold();
+    }
+
+    /** The oracle expects the confirmation of a moved request. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestMovesToOrFromTheKeyOfARefusedCall(boolean isOriginalRefused) {
+        Instruction send = new Instruction.Send(Program.createCommand(B, add(1)), 0);
+        Instruction call = new Instruction.Call(
+                List.of(Program.createCommand(new ServiceKey(B.service(), "other"), add(1))), true);
+        // It sends before the retirement, and calls during it.
+        List<Instruction> sending = List.of(send, new Instruction.Sleep(3_000), add(1));
+        List<Instruction> calling = List.of(new Instruction.Sleep(3_000), call, add(1));
+        scenario.runCommand(FORGER, A, set(-1));
+        ClientRequest request = scenario.startCommand(
+                USER,
+                A,
+                Scenario.GET,
+                new Instruction.Choose(isOriginalRefused ? List.of(sending, calling) : List.of(calling, sending)));
+        scenario.runFor(100);
+        setRetired(true);
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.OK);
+        scenario.runFor(2_000);
+        setRetired(false);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
         scenario.assertPromisesHold();
     }
 

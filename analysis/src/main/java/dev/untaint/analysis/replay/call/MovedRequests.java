@@ -12,7 +12,10 @@ import dev.untaint.model.record.Op;
 import dev.untaint.model.record.ResumePoint;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.replay.CallChanges;
+import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.ExecutedStep;
+import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.step.CallTarget;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +49,12 @@ final class MovedRequests {
         }
         baseSteps.forEach(step -> addSends(step.ops(), moves.lostTargets));
         data.placed.subList(0, data.committedCount).forEach(step -> moves.addStep(data, step));
+        if (!baseSteps.isEmpty()) {
+            addRejectedCalls(data, data.findBaseExecution(), moves.lostTargets);
+        }
+        if (data.committedCount > 0) {
+            addRejectedCalls(data, data.chosen, moves.gainedTargets);
+        }
         for (CallLinks.Callee callee : data.links.callees.values()) {
             if (callee.report() != null) {
                 moves.addSummary(callee.report().targets());
@@ -89,6 +98,24 @@ final class MovedRequests {
         for (Op op : ops) {
             if (op instanceof Op.Send send) {
                 targets.add(new Target(send.service(), send.key(), send.handler()));
+            }
+        }
+    }
+
+    /** No callee reports a call that its caller's shard refuses. {@code execution} is null for the original. */
+    private static void addRejectedCalls(CallData data, @Nullable CallExecution execution, Set<Target> targets) {
+        if (execution != null) {
+            execution.steps().forEach(step -> addRejectedTargets(data, step.calls(), targets));
+        } else if (data.outline != null) {
+            addRejectedTargets(data, data.outline.calls(), targets);
+        }
+    }
+
+    private static void addRejectedTargets(CallData data, List<OutgoingCall> calls, Set<Target> targets) {
+        for (OutgoingCall outgoing : calls) {
+            CallTarget target = outgoing.rejected() ? data.findTarget(outgoing) : null;
+            if (target != null) {
+                targets.add(new Target(target.service(), target.key(), target.handler()));
             }
         }
     }
