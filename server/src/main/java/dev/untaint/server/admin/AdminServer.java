@@ -26,6 +26,7 @@ import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.http.ConnectionLimiter;
 import dev.untaint.server.admin.http.ConsoleFiles;
+import dev.untaint.server.admin.http.GuardedResponse;
 import dev.untaint.server.admin.http.HeadRequests;
 import dev.untaint.server.admin.http.ListLimiter;
 import dev.untaint.server.admin.http.ResponseFraming;
@@ -82,9 +83,6 @@ public final class AdminServer implements AutoCloseable {
     private static final long MAX_BODY_BYTES = 16 << 20;
     private static final int MAX_LISTS = Math.clamp(Runtime.getRuntime().maxMemory() / (128 << 20), 4, 256);
     private static final long MAX_UPLOAD_BYTES = Runtime.getRuntime().maxMemory() / 8;
-
-    /** Jetty's status for closing the connection without the last chunk. */
-    private static final int ABORT_STATUS = -1;
 
     private final NodeReplicas replicas;
     private final AdminServices services;
@@ -208,7 +206,8 @@ public final class AdminServer implements AutoCloseable {
             LOG.warn("{} is cut off with {}: {}", context.path(), error.getCode(), error.getMessage());
         }
         try {
-            context.res().sendError(ABORT_STATUS); // A list that breaks off must not look complete.
+            // A list that breaks off must not look complete.
+            context.res().sendError(GuardedResponse.ABORT_STATUS);
         } catch (IOException abortFailure) {
             LOG.debug("the connection of {} was already closed", context.path(), abortFailure);
         }
