@@ -9,5 +9,6 @@
   - The coordinator prefers a current copy to a standby that still copies, and a spare copy stays until the assigned standby is current.
   - A stopping owner asks every copy, and waits for up to 45 s (`Successors`). It takes back a successor that was silent for a moment, and its timeouts count ticks, so that its own pauses expire nothing.
 - **Cost.** A restarted process is ready up to about a second later, and with an empty disk only once its copies are complete. A stop beside a successor that lags takes up to 45 s instead of 10 s. There is one new message.
-- **Looked for, and not found:** other failures at SIGTERM. In 30 graceful restarts of services and log nodes, none of 29,700 requests failed. They included calls back into a service, keyed commands, sends and overlapping sleeps of 3 s.
+- **Other failures at SIGTERM.** The simulator found [one](stop-ends-before-callers-know-successor.md). In 30 graceful restarts of real services and log nodes, none of 29,700 requests failed.
+  They included calls back into a service, keyed commands, sends and overlapping sleeps of 3 s.
 - **Tests.** `StandbyTest.failsNoCommandInARollingRestartWithSlowCopies`, `stopWaitsForASuccessorThatCopies`, and `RandomAvailabilityTest`.

@@ -58,8 +58,10 @@ public final class ShardHost {
 
     /** Longer than a change of the coordinator, which responds to each heartbeat. */
     private static final long COORDINATOR_TIMEOUT_MILLIS = 8_000;
-    /** After a handover, a stopping process refuses calls for this long, until all callers know the new owner. */
+    /** A stopping process refuses calls for this long after the placement table has named its successors. */
     private static final long LINGER_MILLIS = 400;
+    /** After a handover it waits at most this long for that table, by which an idle caller learns of the new owner. */
+    private static final long TABLE_TIMEOUT_MILLIS = 3_000;
     /** Shards other than the home shard get this fraction of its heap for a repair's feed. */
     private static final int GUEST_FEED_DIVISOR = 4;
 
@@ -107,6 +109,7 @@ public final class ShardHost {
     private long heartbeatMillis = Long.MIN_VALUE;
     private long coordinatorResponseMillis = Long.MIN_VALUE / 2;
 
+    private long lingerEndMillis = Long.MIN_VALUE;
     private @Nullable Runnable onStopped;
 
     private final class RouteListener implements ShardRouter.Listener {
@@ -401,12 +404,21 @@ public final class ShardHost {
         sendHeartbeatIfDue(now);
 
         Runnable callback = onStopped;
+        if (callback != null && now < host.handoverMillis + TABLE_TIMEOUT_MILLIS && isListedAsOwner()) {
+            lingerEndMillis = now + LINGER_MILLIS;
+        }
         if (callback != null
-                && now >= host.handoverMillis + LINGER_MILLIS
+                && now >= Math.max(lingerEndMillis, host.handoverMillis + LINGER_MILLIS)
                 && shards.values().stream().allMatch(HostedShard::isStopped)) {
             onStopped = null;
             callback.run();
         }
+    }
+
+    private boolean isListedAsOwner() {
+        return shards.keySet()
+                .intStream()
+                .anyMatch(shardId -> host.table.getAssignment(shardId).ownerId() == host.self.nodeId());
     }
 
     private void advanceShards(long nowMillis) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.control.health.HealthFinding;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.placement.ShardReport;
+import dev.untaint.protocol.message.PlacementMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.cluster.ShardNode;
@@ -90,6 +91,22 @@ class StandbyTest {
 
         run.stopGracefully(run.getOwner(key));
         run.sendCommands(12_000);
+
+        run.assertNoFailure();
+    }
+
+    /** A caller that is idle meanwhile learns of the new owner only from the placement table. */
+    @Test
+    void stopWaitsUntilTheCallersKnowTheNewOwner() {
+        var run = new AvailabilityRun(1, 2);
+        ShardNode.Instance owner = run.getOwner(run.keys.getFirst()).getNewestInstance();
+        Scenario.Hold updates =
+                run.scenario.holdMessages(envelope -> envelope.message() instanceof PlacementMessage.Update);
+        run.cluster.getEvents().schedule(1_500_000, updates::release);
+
+        owner.process().execute(() -> owner.host().stop(owner.process()::crash));
+        run.scenario.waitUntil("the process has stopped", owner.process()::isCrashed);
+        run.sendCommands(1_000);
 
         run.assertNoFailure();
     }
