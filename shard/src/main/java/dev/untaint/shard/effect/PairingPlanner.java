@@ -6,6 +6,7 @@ import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.step.ServiceCode;
+import dev.untaint.model.store.PairingLayout;
 import dev.untaint.model.store.Store;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -88,14 +89,7 @@ public record PairingPlanner(
     }
 
     private void decideKey(String key, KeyCandidates candidates, Consumer<PairingDecision> sink) {
-        candidates.forEachLostEmit(
-                false,
-                lost -> sink.accept(decideEmit(
-                        key,
-                        lost.kind(),
-                        Objects.requireNonNull(lost.emit()),
-                        EffectStatus.CANCELLED,
-                        lost.status() == EffectStatus.HELD)));
+        candidates.forEachLostEmit(false, lost -> decideLostEmit(key, lost, sink));
         candidates.forEachEffect(candidate -> {
             PairingDecision decision = decideEffect(key, candidate);
             if (decision != null) {
@@ -117,6 +111,33 @@ public record PairingPlanner(
                 true,
                 lost -> sink.accept(decideEmit(
                         key, lost.kind(), Objects.requireNonNull(lost.emit()), EffectStatus.CANCELLED, false)));
+    }
+
+    /** If a restore or an accepted loss may have dropped its release, a held emit ends like an attempted effect. */
+    private void decideLostEmit(String key, EffectPairing lost, Consumer<PairingDecision> sink) {
+        EffectPairing.Emit emit = Objects.requireNonNull(lost.emit());
+        boolean isHeld = lost.status() == EffectStatus.HELD;
+        boolean mayBeReleased = isHeld && mayHaveLostAttempt.test(lost.createReleasedEmit());
+        // The emit's entry goes last. After a crash in between, the store already has the effect's.
+        if (mayBeReleased && !isRecordedAsUnknown(key, emit.heldId())) {
+            boolean hasReconciler = code.hasReconciler(lost.type());
+            var pairing = new EffectPairing(
+                    key,
+                    createSource(),
+                    lost.kind(),
+                    emit.toHeldEffect().withAbandoned(true).withUnbooked(!hasReconciler),
+                    null,
+                    EffectStatus.UNKNOWN,
+                    true,
+                    hasReconciler ? new EffectPairing.Reconciliation(Ids.NONE, emit.payload()) : null);
+            sink.accept(new PairingDecision(pairing, false));
+        }
+        sink.accept(decideEmit(key, lost.kind(), emit, EffectStatus.CANCELLED, isHeld && !mayBeReleased));
+    }
+
+    private boolean isRecordedAsUnknown(String key, long effectId) {
+        EffectPairing stored = PairingLayout.readEffectPairing(store, key, effectId);
+        return stored != null && stored.status() == EffectStatus.UNKNOWN;
     }
 
     /** Returns what {@link #planKey} would change of the findings of {@code service}. */

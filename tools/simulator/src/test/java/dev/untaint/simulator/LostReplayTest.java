@@ -14,6 +14,8 @@ import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.model.record.EffectPairing;
+import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
@@ -362,6 +364,35 @@ class LostReplayTest {
         scenario.releaseHeldWork();
 
         assertThat(scenario.listDeliveredPayloads()).as("the payments").containsExactly("80");
+    }
+
+    @Test
+    void heldEmitWhoseReleaseIsLostIsUnknownAfterARemoval() {
+        var scenario = new Scenario();
+        var emit = new Instruction.Emit(EffectType.PAYOUT, 0, "80");
+        scenario.runCommand(FORGER, B, set(1));
+        scenario.runCommand(SECOND_FORGER, B, GET, new Instruction.Choose(List.of(List.of(emit), List.of())));
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        scenario.runFor(2_000);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.releaseHeldWork();
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("80");
+        scenario.restoreAndAcceptLoss(backup);
+
+        long removalId = scenario.runRepair(RepairKind.REMOVE, SECOND_FORGER);
+
+        assertThat(scenario.listDurableRecords(B, StreamRecord.EffectsPaired.class).stream()
+                        .filter(record -> record.epoch() == 2)
+                        .flatMap(record -> record.pairings().stream())
+                        .filter(EffectPairing::isListed)
+                        .map(EffectPairing::status))
+                .as("the statuses after the removal")
+                .containsExactly(EffectStatus.UNKNOWN);
+        scenario.runRepair(RepairKind.REVERT, removalId);
+        scenario.releaseHeldWork();
+        assertThat(scenario.listDeliveredPayloads())
+                .as("the payments after a revert")
+                .containsExactly("80");
     }
 
     @Test
