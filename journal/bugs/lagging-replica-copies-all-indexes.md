@@ -15,5 +15,6 @@
   | 8 million | 1.9, now 4.2 | 1.8, now 3.0 | 10.4, now 10.7 |
 
   With 6 million steps a range of 512 MiB has just completed, so the newest steps are probably in one large run. A first run with 8 million, beside a build, gave 6.9 and 16.9 µs for cold lookups. No whole trace was timed.
+- **On real processes,** `profiles/small.yaml` with 200,000 commands gave two merged runs, each with the same digest on all three replicas. The oracle verified the repair that read them.
 - **Left.** Snapshots and base states still differ, and so do the runs of earlier releases until they expire.
 - **Tests.** `SegmentHistoryTest.returningReplicaLacksOnlyTheFilesOfTheRangesThatItHasMissed` and `largeUnalignedRunIsMergedOnlyIfThatEnlargesIt`.
