@@ -14,6 +14,9 @@ The lost log had the only link between a new row and the released one. Ids that 
 A digest of each released row in the metadata group would not say whether it was executed, and is lost with group 0.
 With group 0 and the store lost, the surviving state is the same whether or not the row was released, so only a person can decide. A surviving store has the release, but [adopting it](accept-loss-gives-up-stored-writes.md) across a lost repair was not tried.
 
+A model-run tester also read that a repair which was done before the loss has no such finding. If only its release is lost, `release --all` can run a held child again under a new id. That was neither reproduced nor fixed.
+`WorklistEndpoints.submitRelease` could require the ids whenever the repair precedes the worklist's loss time.
+
 **Test.** `LostReplayTest.reapplicationNeedsAConfirmationIfItAddsAChildOrAnEmit` and `reapplicationIsNotAppliedTogetherWithARelease`, and the expected failure `reapplicationDoesNotHoldAReleasedEmitAgain`.
 
 **Cost.** More of them wait for a person. Any repair that starts before a loss releases at most 10,000 rows per call, even if nothing was released before.
