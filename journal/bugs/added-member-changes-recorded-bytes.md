@@ -9,14 +9,15 @@
 
 | option | why not |
 |---|---|
-| Compare with the last replay without all default members, as with the original | That run saw other values, so a map that gains an entry of 0 is a real change. A gained member must be null, or one that the original's sends or emits have gained too. |
+| Compare with the last replay without all default members, as with the original | That run saw other values, so a map that gains an entry of 0 is a real change. A gained member must be one that the original's sends or emits have gained too. |
+| Also accept any gained null | We did that at first. A model-run tester then lost the null entry of a patch in a second replay, without any deployment. |
 | Record the digest without default members for all calls | It scans each input of each live call, and does not help the existing records. |
 
-**Cost.** A second replay's task carries those payloads. A map that gains only a null value under a new key keeps its earlier bytes.
+**Cost.** A second replay's task carries those payloads.
 
 **Tests.** `AddedMemberReplayTest` fails without either fix. `ReplayedHandlersTest` has the maps.
 
 ## What is left
 
-A payload gets new bytes if it gains a 0 or `false` and its original had no such send or emit, or if a revert lies between the two replays. The worklist then shows both payloads.
-An exact comparison would parse the earlier bytes with the present type, which only `runtime` knows. `sendThatTheOriginalLacksKeepsTheBytesOfTheLastReplayAfterItHasGainedAPrimitive` is expected to fail.
+A payload gets new bytes if it gains a member and its original had no such send or emit, or if a revert lies between the two replays. The worklist then shows both payloads.
+An exact comparison would parse the earlier bytes with the present type, which only `runtime` knows. `sendThatTheOriginalLacksKeepsTheBytesOfTheLastReplayAfterItHasGainedAMember` is expected to fail.

@@ -85,15 +85,14 @@ public final class DefaultMembers {
     }
 
     /**
-     * Returns whether {@code actual} is {@code recorded} with further members, each of which is null, or has a default
-     * value and one of {@code addedNames}. Any other could be the entry of a map.
+     * Returns whether {@code actual} is {@code recorded} with further members, each of which has a default value and
+     * one of {@code addedNames}. Any other could be the entry of a map, also a null.
      */
     public static boolean hasOnlyGainedMembers(byte[] recorded, byte[] actual, Set<String> addedNames) {
-        Set<String> names = Set.copyOf(listAddedNames(recorded, actual));
-        Predicate<MatchResult> isAdded = member -> names.contains(member.group(1))
-                && (addedNames.contains(member.group(1))
-                        || member.group().startsWith("null", member.end(1) - member.start()));
-        return !names.isEmpty() && Arrays.equals(recorded, mapText(actual, text -> removeMatching(text, isAdded)));
+        Set<String> names = listAddedNames(recorded, actual).stream()
+                .filter(addedNames::contains)
+                .collect(Collectors.toSet());
+        return !names.isEmpty() && Arrays.equals(recorded, removeNamed(actual, names));
     }
 
     private static String removeMatching(String json, Predicate<MatchResult> filter) {

@@ -295,21 +295,17 @@ class ReplayedHandlersTest {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            quoteCharacter = '"',
-            value = {"{'cents':80,'memo':null}|{'cents':80}", "{'cents':81,'memo':null}|", "{'cents':80,'fee':0}|"})
-    void sendOfAMapKeepsTheBytesOfTheLastReplayOnlyIfItHasGainedANull(String json, @Nullable String expectedJson)
-            throws Exception {
+    @ValueSource(strings = {"{'cents':80,'memo':null}", "{'cents':80,'fee':0}"})
+    void sendOfAMapKeepsAnEntryThatTheLastReplayLacks(String json) throws Exception {
         Map<?, ?> input = new JsonMapper().readValue(json.replace('\'', '"'), TreeMap.class);
 
         assertThat(rerunNewSend(CommandRef.of("ledger", "book", Object.class), input))
-                .isEqualTo(Objects.requireNonNullElse(expectedJson, json));
+                .isEqualTo(json);
     }
 
     @Test
     @ExpectedFailure(message = "the sent input")
-    void sendThatTheOriginalLacksKeepsTheBytesOfTheLastReplayAfterItHasGainedAPrimitive() throws Exception {
+    void sendThatTheOriginalLacksKeepsTheBytesOfTheLastReplayAfterItHasGainedAMember() throws Exception {
         record Payment(long cents, int fee) {}
 
         assertThat(rerunNewSend(CommandRef.of("ledger", "book", Payment.class), new Payment(80, 0)))

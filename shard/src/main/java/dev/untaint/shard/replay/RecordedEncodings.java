@@ -84,7 +84,7 @@ final class RecordedEncodings {
 
     /** Like {@link #restoreOps(List)}, for a rerun whose last replay has had the sends and emits {@code baseOps}. */
     List<Op> restoreOps(List<Op> ops, List<Op> baseOps) {
-        if (!baseOps.isEmpty()) {
+        if (!baseOps.isEmpty() && !addedNames.isEmpty()) {
             Set<Encoding> baseEncodings = new LinkedHashSet<>(listEncodings(baseOps));
             for (Encoding actual : listEncodings(ops)) {
                 if (!recordedBytes.containsKey(actual) && !baseEncodings.contains(actual)) {
