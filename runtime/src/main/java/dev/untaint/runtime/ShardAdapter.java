@@ -15,6 +15,7 @@ import dev.untaint.model.record.JsonMarker;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.step.CallOutput;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.model.step.Limits;
 import dev.untaint.protocol.message.ContextMessage;
 import dev.untaint.protocol.message.Message;
@@ -155,7 +156,8 @@ final class ShardAdapter implements IngressBackend, TransportListener {
             runningCallCount++;
             return;
         }
-        Cause cause = request.cause() == null ? null : causeTokens.verify(request.cause());
+        Cause cause =
+                request.cause() == null || isQuery(request.handler()) ? null : causeTokens.verify(request.cause());
         runningCallCount++;
         shards.submit(
                 new IngressRequest(
@@ -176,6 +178,11 @@ final class ShardAdapter implements IngressBackend, TransportListener {
                             response.epoch(),
                             response.underRepair()));
                 });
+    }
+
+    private boolean isQuery(String handler) {
+        HandlerInfo info = Objects.requireNonNull(code).findHandler(handler);
+        return info != null && info.query();
     }
 
     boolean isReady() {

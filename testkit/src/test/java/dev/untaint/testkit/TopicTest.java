@@ -69,6 +69,9 @@ class TopicTest {
             assertThat(consume(cluster, new Message("forged", 1, "AQ" + "A".repeat(60)))
                             .statusCode())
                     .isEqualTo(400);
+            assertThat(sendCall(cluster, "get_balance", new Message("query", 1, "altered"), "")
+                            .body())
+                    .isEqualTo("99");
 
             String removalId = cluster.plan(Selector.ofPrincipal("attacker")).getId();
             assertThat(explain(admin, removalId, creditId).at("/chain/0/reason").asString())
@@ -115,14 +118,19 @@ class TopicTest {
     }
 
     private static HttpResponse<String> consume(TestCluster cluster, Message message) throws Exception {
-        URI url = cluster.getClusterFile().getServiceNode("ledger-0").httpUrl().resolve("/v1/ledger/seller/credit");
+        return sendCall(cluster, "credit", message, Long.toString(message.amount));
+    }
+
+    private static HttpResponse<String> sendCall(TestCluster cluster, String handler, Message message, String input)
+            throws Exception {
+        URI url = cluster.getClusterFile().getServiceNode("ledger-0").httpUrl().resolve("/v1/ledger/seller/" + handler);
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(
                     HttpRequest.newBuilder(url)
                             .header("Untaint-Principal", "consumer")
                             .header("Idempotency-Key", message.effectId)
                             .header("Untaint-Cause", message.cause)
-                            .POST(HttpRequest.BodyPublishers.ofString(Long.toString(message.amount)))
+                            .POST(HttpRequest.BodyPublishers.ofString(input))
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
         }

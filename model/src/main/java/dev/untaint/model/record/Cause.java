@@ -90,7 +90,7 @@ public record Cause(
         IRREVERSIBLE,
         /** It may compensate the effect, which no later repair takes back. */
         COMPENSABLE,
-        /** It books the difference. The effect is a fact, so only the record of a reconciler has such a cause. */
+        /** It books the difference. The effect is a fact, so only containments follow such a cause. */
         RECONCILED
     }
 

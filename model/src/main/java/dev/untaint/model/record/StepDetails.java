@@ -171,7 +171,7 @@ public record StepDetails(
         }
     }
 
-    /** Returns the cause of a consequence. That of a reconciler makes it none. */
+    /** Returns the cause that repairs follow, which that of an effect with a reconciler is not. */
     public @Nullable Cause findConsequenceCause() {
         return cause == null || cause.kind() == Cause.Kind.RECONCILED ? null : cause;
     }

@@ -197,11 +197,11 @@ public final class Call {
         attempt.resent = resent;
     }
 
-    /** Makes the root call of a client's command a consequence, unless the effect is a fact. */
+    /** Makes the root call of a client's command a consequence. No repair revokes an effect with a reconciler. */
     public void setCause(@Nullable Cause effect) {
-        if (effect != null && !query && effect.kind() != Cause.Kind.RECONCILED) {
+        if (effect != null && !query) {
             cause = effect;
-            causeEpoch = effect.epoch();
+            causeEpoch = effect.kind() == Cause.Kind.RECONCILED ? Integer.MAX_VALUE : effect.epoch();
             requiredEpoch = effect.epoch();
         }
     }

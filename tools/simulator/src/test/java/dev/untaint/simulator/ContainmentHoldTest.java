@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.control.coordinator.ContainmentStatus;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.Repair;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
@@ -141,6 +142,27 @@ class ContainmentHoldTest {
 
         assertEffects(2, 0);
         liftAndVerify(2);
+    }
+
+    @Test
+    void effectOfAReconciledEffectsConsequenceIsHeldUntilTheDifferenceIsBooked() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        List<Cause> causes = new ArrayList<>();
+        scenario.getSimulation().getSink().setCauseListener(causes::add);
+        scenario.runCommand(USER, A, set(80));
+        runAsForger(A, set(99));
+        scenario.runCommand(USER, A, GET, new Instruction.PlusRegister(new Instruction.Emit(EffectType.TRANSFER, 0)));
+        scenario.runFor(1_000);
+        containPrincipal(FORGER);
+
+        runConsequence(causes.getFirst());
+        assertEffects(1, 1);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        assertEffects(2, 0);
+        runConsequence(causes.getFirst());
+        assertEffects(3, 0);
+        liftAndVerify(3);
     }
 
     @Test
@@ -487,6 +509,12 @@ class ContainmentHoldTest {
 
     private long runAsForger(ServiceKey key, Instruction... instructions) {
         return scenario.runCommand(FORGER, key, instructions).getResponse().requestId();
+    }
+
+    private void runConsequence(Cause cause) {
+        scenario.waitForOutcome(scenario.getSimulation()
+                .getClients()
+                .submit(scenario.getShard(B).getNewestInstance(), USER, Program.createCommand(B, EMIT), null, cause));
     }
 
     private void containPrincipal(String principal) {

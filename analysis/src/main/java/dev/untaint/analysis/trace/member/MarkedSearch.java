@@ -170,7 +170,8 @@ public final class MarkedSearch {
         if (scope != null
                 && cause != null
                 && cause.kind() == Cause.Kind.RECONCILED
-                && scope.marksReconciler(cause, closures)) {
+                && scope.marksReconciler(cause, closures)
+                && step.decodeRequest().isReconciler()) {
             mark(step.getRequestId(), RequestInfo.RECONCILER_PRINCIPAL, offset);
         }
         // Children have their sender's principal.

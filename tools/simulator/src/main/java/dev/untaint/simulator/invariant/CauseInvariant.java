@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A command is refused for its cause only if a repair has taken the effect's emit away, and starts only if the emit is
- * there. Its record has the cause, unless the effect has a reconciler. A refusal has a record, as has the failure of a
- * reconciler's descendant. The oracles check what repairs do with it.
+ * there. Its record has the cause. A refusal has a record, as has the failure of a reconciler's descendant. The oracles
+ * check what repairs do with it.
  */
 final class CauseInvariant implements Invariant {
     @Override
@@ -39,7 +39,7 @@ final class CauseInvariant implements Invariant {
             if (cause != null && isRefusedForCause(request) && !refusedEffectIds.contains(cause.effectId())) {
                 report.accept(request + " is refused without a record, so no worklist can list it");
             }
-            if (cause != null && cause.kind() != Cause.Kind.RECONCILED) {
+            if (cause != null) {
                 namedCauses.put(request.getTraceId(), cause);
             }
             if (cause != null
@@ -79,13 +79,14 @@ final class CauseInvariant implements Invariant {
 
     private static void checkFirstStep(
             RunRecord run, StreamRecord.Step step, @Nullable Cause cause, Consumer<String> report) {
-        if (!Objects.equals(cause, step.details().findConsequenceCause())) {
-            report.accept(step.request() + " has named " + cause + ", but its record has "
-                    + step.details().findConsequenceCause());
+        Cause recorded = step.request().isReconciler() ? null : step.details().cause();
+        if (!Objects.equals(cause, recorded)) {
+            report.accept(step.request() + " has named " + cause + ", but its record has " + recorded);
         } else if (cause != null
                 && Timestamps.compare(step.epoch(), step.timestamp(), cause.epoch(), cause.timestamp()) <= 0) {
             report.accept(step.request() + " precedes its " + cause);
         } else if (cause != null
+                && cause.kind() != Cause.Kind.RECONCILED
                 && run.histories().getOracle().mustRefuseCause(cause.requestId(), cause.effectId(), step.epoch())) {
             report.accept(step.request() + " has started in epoch " + step.epoch() + ", which lacks " + cause);
         }
