@@ -139,6 +139,8 @@ declare namespace Api {
     awaited_chain?: { service: string; key: string; field: string } | null;
     progress?: { fraction: number | null; remaining_seconds: number | null };
     created_at?: string;
+    /** Only while nobody has applied the plan. */
+    expires_at?: string;
     done_at?: string;
     longest_hold_millis?: number;
     reason?: string | null;
@@ -181,7 +183,7 @@ declare namespace Api {
     held_effects: { service: string; type: string; held: number; attempted: number }[];
     top_fields: { service: string; key: string; field: string; tainted_requests: number }[];
   }
-  interface HonestSummary {
+  interface HonestSummary extends Gaps {
     kept: number;
     corrected: number;
     changed_responses: number;
@@ -269,6 +271,7 @@ declare namespace Api {
     undone_by_repair?: string | null;
     sign_off: SignOff | null;
     later_status?: string;
+    may_have_other_id?: boolean;
     due?: string;
     cause_effect_id?: string;
     later_sign_offs?: SignOff[];

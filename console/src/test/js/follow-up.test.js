@@ -65,5 +65,22 @@ describe("the follow-up of a repair in the console", () => {
     await tab.waitForText("Discarded: it has not run");
   });
 
+  it("lifts a containment only with a confirmation if a reconciler has booked a forged amount", async () => {
+    await cluster.callService("owner", "accounts", "bob", "grant_bonus", "80");
+    await cluster.callService("trudy", "accounts", "bob", "grant_bonus", "1000");
+    await cluster.callService("oscar", "accounts", "bob", "grant_bonus", "19");
+    await cluster.callService("scheduler", "accounts", "friday", "run_payouts", JSON.stringify({ sellers: ["bob"] }));
+    await cluster.waitUntilIdle();
+    await cluster.callAdmin("/containments", { principal: "trudy" });
+    for (const principal of ["oscar", "trudy"])
+      await runRepair("/repairs", { selector: { principal }, mode: "replay" });
+    await openFragment("/contain");
+    await tab.clickButton("Lift trudy");
+    await tab.clickButton("Lift and release effects");
+    await tab.getField("Also release what follows from those bookings").check();
+    await tab.clickButton("Lift and release effects");
+    await tab.waitForText("No principal is contained.");
+  });
+
   it("had no script error", () => assert.deepEqual(tab.problems, []));
 });

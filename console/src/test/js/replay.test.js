@@ -145,7 +145,10 @@ describe("a replay in the console", () => {
   });
 
   it("releases a held effect and a held child from the worklist", async () => {
+    await tab.openPage("Summary");
+    await tab.waitForText("Still held: 1 effect and 1 child request.");
     await tab.openPage("Worklist");
+    await tab.waitForText(/^\d of \d effects? and 1 of 1 child request open\.$/);
     await tab.page.getByRole("button", { name: "Release effect" }).click();
     await tab.fillField("Why it is released", "The seat is free");
     await tab.page.keyboard.press("Enter");
@@ -175,6 +178,136 @@ describe("a replay in the console", () => {
       async () => receivedIds.size,
       (size) => size === 3,
     );
+  });
+
+  it("does not show released work as held", async () => {
+    await openFragment("/repairs/1");
+    await tab.waitForText("Nothing is held any more.");
+    assert.equal((await tab.readTable("Held at the commit")).length, 2);
+    await tab.clickLink("s1/reservation");
+    assert.equal((await tab.readTable("Effects"))[0][0], "held at commit");
+  });
+
+  it("names a stopped shard for which the Apply dialog waits, and continues when it is back", async () => {
+    await runCommand("owner", "s0", "flags", createSet("sale", 1));
+    await runCommand("trudy", "s0", "flags", createSet("sale", 0));
+    await runCommand(
+      "buyer",
+      "s1",
+      "cart",
+      createGuardedCall("sale", createEmit("sold"), createSend("t", HOUR_MILLIS)),
+    );
+    await planReplay("trudy");
+    await tab.waitForMetric("Kept", "1");
+    await tab.clickLink("Continue to apply");
+    await tab.getButton("Apply…").waitFor();
+    await cluster.stopNode("s0-0");
+    await tab.clickButton("Apply…");
+    await tab.waitForDialogText("These figures are incomplete: shard s0-0 did not answer.");
+    await tab.getField("Release what the repair holds, at its commit").waitFor();
+    await tab.clickButton("Apply the repair");
+    await tab.waitForText("The apply stopped, and no data changed");
+    await tab.clickButton("Apply…");
+    await tab.waitForDialogText("Waiting for s0-0 (down).");
+    cluster.startNode("s0-0");
+    await tab.waitForDialogText("The plan holds 1 effect and 1 child request.");
+    for (const checkbox of await tab.page.locator("dialog input:invalid").all()) await checkbox.check();
+    await tab.clickButton("Apply the repair");
+    await tab.waitForText("The repair is done.");
+  });
+
+  it("counts no held child of another repair, and keeps the release checked after a refusal", async () => {
+    await runCommand("oscar", "s1", "other", createSet("value", 1));
+    await planReplay("oscar");
+    await tab.clickLink("Continue to apply");
+    await tab.clickButton("Apply…");
+    await tab.waitForDialogText("The plan holds nothing so far.");
+    const release = tab.getField("Release what the repair holds, at its commit");
+    await release.check();
+    await tab.page.route("**/apply", (route) => route.fulfill({ status: 409, json: { message: "refused" } }), {
+      times: 1,
+    });
+    await tab.clickButton("Apply the repair");
+    await tab.waitForDialogText("refused");
+    assert.equal(await release.isChecked(), true);
+    await tab.clickButton("Apply the repair");
+    await tab.waitForText("The repair is done.");
+  });
+
+  it("says what a revert restores, also on the reverted repair", async () => {
+    await tab.clickButton("Revert…");
+    await tab.clickButton("Plan the revert");
+    await tab.waitForMetric("Restored", "1");
+    await tab.clickLink("Continue to apply");
+    await tab.clickButton("Apply…");
+    await tab.waitForDialogText("This revert restores 1 request that repair 4 removed. That includes the marked ones");
+    await tab.clickButton("Apply the repair");
+    await tab.getButton("Resubmit…").waitFor();
+    assert.equal(await tab.getButton("Revert…").count(), 0);
+    await openFragment("/repairs/4");
+    await tab.waitForText("Repair 5 is a revert of this repair, and has restored 1 request.");
+  });
+
+  it("links the count of the requests that now fail to their rows", async () => {
+    const addToText = { op: "add", field: "text", delta: 1 };
+    await runCommand("peggy", "s0", "flags", createSet("limit", 1), { op: "set", field: "text", value: "x" });
+    await runCommand("victor", "s0", "flags", createSet("limit", 0));
+    await runCommand("failing", "s0", "a", createGuardedCall("limit", addToText));
+    await runCommand("differing", "s0", "b", createGuardedCall("limit"));
+    await planReplay("victor");
+    await tab.waitForMetric("Other response", "2");
+    await tab.page.getByRole("term").filter({ hasText: "Now failing" }).locator("+ dd a").click();
+    assert.deepEqual(
+      (await tab.readTable("Changed responses")).map((row) => row[2]),
+      ["failing"],
+    );
+  });
+
+  it("shows the flags of expired records and of a restored cluster", async () => {
+    const gaps = { incomplete: true, incomplete_reasons: ["records have expired"] };
+    await tab.page.route(/\/repairs\/3\/(summary|worklist)(\?|$)/, async (route) => {
+      const json = await (await route.fetch()).json();
+      for (const section of [json.honest_requests, json.lost_replies]) if (section) Object.assign(section, gaps);
+      for (const item of json.items ?? []) item.may_have_other_id = true;
+      await route.fulfill({ json });
+    });
+    await openFragment("/repairs/3");
+    await tab.waitForText("The counts of honest requests may be too low: records have expired.");
+    await tab.waitForText("More replies may have been lost: records have expired.");
+    await tab.openPage("Worklist");
+    await tab.waitForText("may have executed it under another id");
+    await tab.page.getByRole("button", { name: "Release effect" }).click();
+    await tab.waitForDialogText("may have executed it under another id");
+    await tab.clickButton("Go back");
+  });
+
+  it("asks for a new review of a row that has changed", async () => {
+    const json = { error: "stale_review", message: "it differs from reviewed_digest" };
+    await tab.page.route("**/sign-offs", (route) => route.fulfill({ status: 409, json }), { times: 1 });
+    await tab.page.getByRole("button", { name: "Sign off effect" }).click();
+    await tab.fillField("What was done about it", "Sent by hand");
+    await tab.page.keyboard.press("Enter");
+    await tab.waitForDialogText("Go back, and review the row as it is now.");
+    await tab.clickButton("Go back");
+  });
+
+  it("says which kept requests are corrected", { todo: "expected to fail: a known issue" }, async () => {
+    await openFragment("/repairs/1/export");
+    const row = tab.page.getByRole("row", { name: /^Replayed requests/ });
+    assert.match(await tab.downloadFile(row.getByRole("button", { name: "Export CSV" })), /"corrected"/);
+  });
+
+  it("names the id under which a released child runs", { todo: "expected to fail: a known issue" }, async () => {
+    const [row] = (await cluster.callAdmin("/repairs/1/worklist?status=held_child&limit=1")).items;
+    assert.ok("released_request_id" in row, "the id of the release");
+  });
+
+  it("exports the external calls and the orphans", async () => {
+    await openFragment("/repairs/1/export");
+    for (const name of [/^External calls/, /^Orphans/]) {
+      const button = tab.page.getByRole("row", { name }).getByRole("button", { name: "Export CSV" });
+      assert.match(await tab.downloadFile(button), /^"request_id",/);
+    }
   });
 
   it("had no script error", () => assert.deepEqual(tab.problems, []));

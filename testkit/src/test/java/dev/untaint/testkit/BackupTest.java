@@ -140,7 +140,9 @@ class BackupTest {
             assertThat(admin.getList("/v1/tokens")).isEmpty();
             restored.runCommand("user", "other", Op.emit("email", 0), Op.call("other", Op.set("copy", 1)));
             String id = admin.createRepair(Selector.ofPrincipal("attacker"), true);
-            admin.awaitRepair(id, status -> status.getState().equals("blocked"));
+            assertThat(admin.awaitRepair(id, status -> status.getState().equals("blocked"))
+                            .getBlockedOn())
+                    .contains("release-effects (if a compensator is due)");
 
             assertThat(restored.getFields("s0", "key")).containsOnlyKeys("early");
             assertThat(admin.getClusterStatus().path("effects_held").asBoolean())

@@ -5,12 +5,14 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Prints the summary of a repair for a terminal, section by section as the server computes them. */
 final class ReportPrinter {
 
     private static final Duration EXPOSED_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_VIOLATION_ROWS = 1_000;
 
     private final ConnectionOptions options;
@@ -34,6 +36,7 @@ final class ReportPrinter {
             admin.refreshSummary(id);
         }
         String asOf = readAsOf();
+        awaitPreview();
         RepairStatus status = admin.getRepair(id);
         var honestWork =
                 new HonestWorkPrinter(options, tables, status, admin.awaitSummarySection(id, "honest_requests"));
@@ -64,7 +67,9 @@ final class ReportPrinter {
                 "Effects of the tainted requests", changes.path("effects"), "service", "type", "status", "count");
         if (!changes.path("held_effects").isEmpty()) {
             tables.printTable(
-                    "Held effects, and the attempted ones that a release might repeat",
+                    committed
+                            ? "Effects held at the commit; the worklist has those that are still held"
+                            : "Held effects, and the attempted ones that a release might repeat",
                     changes.path("held_effects"),
                     "service",
                     "type",
@@ -98,6 +103,24 @@ final class ReportPrinter {
                 ? reviewed + " --reviewed-reruns "
                         + honestWork.honest().path("kept").asLong()
                 : reviewed;
+    }
+
+    /** Names what the first section waits for, such as a shard that is down and has calls to run again. */
+    private void awaitPreview() throws InterruptedException {
+        List<String> printedWaits = List.of();
+        while (true) {
+            JsonNode summary = admin.get(AdminClient.getRepairPath(id) + "/summary");
+            if (summary.hasNonNull("honest_requests") || summary.hasNonNull("error")) {
+                return;
+            }
+            List<String> waits = admin.getRepair(id).getBlockedOn();
+            if (!waits.isEmpty() && !waits.equals(printedWaits)) {
+                TerminalText.printLine(options.getErr(), 0, "The report waits for " + String.join(", ", waits));
+                options.getErr().flush();
+            }
+            printedWaits = waits;
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     /** Unlike the status, the summary of a plan knows what becomes of the effects. */

@@ -12,7 +12,7 @@ import {
 import { createCountColumn, createTable } from "../ui/table.js";
 import { createLink, formatCount, formatQuantity, renderText, renderTime } from "../ui/text.js";
 import { describeHeld } from "./contain.js";
-import { createLogNodesView } from "./placement.js";
+import { createLogNodesView, createProcessesView } from "./placement.js";
 import { describeSelector } from "./repair/header.js";
 
 /** @type {Column<Api.Repair>[]} */
@@ -22,7 +22,11 @@ const REPAIR_COLUMNS = [
   { title: "Mode", render: (repair) => renderText(repair.mode) },
   { title: "Selection", render: describeSelector },
   createCountColumn("Marked", "marked_requests"),
-  createCountColumn("Removed", "tainted_requests"),
+  {
+    title: "Removed",
+    isNumeric: true,
+    render: (repair) => formatCount(repair.state === "cancelled" ? null : repair.tainted_requests),
+  },
   { title: "Created", render: (repair) => renderTime(repair.created_at) },
 ];
 
@@ -83,6 +87,7 @@ export function renderOverviewPage({ signal, isOperator }) {
         "Cluster",
         null,
         createLogNodesView(signal),
+        createProcessesView(signal),
         createAsyncView(
           signal,
           () => getJson("/status", {}, signal),

@@ -88,6 +88,24 @@ export function createLogNodesView(signal) {
   );
 }
 
+/** A process can be down while others serve all shards. @param {Api.Placement} placement */
+function renderDownProcesses({ processes, awaits_heartbeats: awaitsHeartbeats }) {
+  const names = processes
+    .filter(({ health, state }) => health === "down" && state !== "removed")
+    .map(({ name }) => name);
+  return !awaitsHeartbeats && names.length > 0 && createNotice("warning", `Processes down: ${names.join(", ")}`);
+}
+
+/** @param {AbortSignal} signal */
+export function createProcessesView(signal) {
+  return createAsyncView(
+    signal,
+    () => getJson("/placement", {}, signal),
+    renderDownProcesses,
+    () => true,
+  );
+}
+
 /** @param {PageContext} context */
 export function renderPlacementPage({ signal }) {
   return [

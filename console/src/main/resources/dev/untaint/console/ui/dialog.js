@@ -32,8 +32,9 @@ export function openConfirmation(confirmation) {
  * a conflict it is loaded again. Unless a field is empty, the focus starts on "Go back", so that a repeated Enter key
  * confirms nothing.
  * @param {(signal: AbortSignal) => Promise<Confirmation>} load
+ * @param {(signal: AbortSignal) => Content} [renderPending] what the dialog shows while load runs
  */
-export function openCurrentConfirmation(load) {
+export function openCurrentConfirmation(load, renderPending) {
   const dialog = createElement("dialog", { "aria-label": "Confirmation" });
   const controller = new AbortController();
   const backButton = createButton("Go back", () => dialog.close());
@@ -69,7 +70,9 @@ export function openCurrentConfirmation(load) {
 
   /** @param {Record<string, string>} enteredValues @param {Content} refusal */
   async function showConfirmation(enteredValues, refusal) {
-    showContent(createLoadingState("Reading the current state…"), createToolbar(backButton), refusal);
+    const loading = new AbortController();
+    const pending = renderPending?.(AbortSignal.any([controller.signal, loading.signal]));
+    showContent(createLoadingState("Reading the current state…"), pending, createToolbar(backButton), refusal);
     try {
       const form = createConfirmationForm(await load(controller.signal), enteredValues);
       if (refusal !== null) delaySubmission(form);
@@ -78,6 +81,8 @@ export function openCurrentConfirmation(load) {
       showContent(renderError(error), createToolbar(backButton), refusal);
       if (!(error instanceof ApiError && error.isTransient)) return;
       setTimeout(() => dialog.isConnected && showConfirmation(enteredValues, refusal), RETRY_MILLIS);
+    } finally {
+      loading.abort();
     }
   }
 

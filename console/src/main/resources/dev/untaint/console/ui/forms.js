@@ -50,7 +50,9 @@ export function createField(
   };
   if (type === "checkbox") {
     const text = createElement("span", {}, label, hint && createElement("small", {}, renderText(hint)));
-    return createElement("label", { class: "field checkbox" }, createElement("input", { ...attributes, type }), text);
+    // A required one confirms figures that may have changed, so it is never checked in advance.
+    const input = createElement("input", { ...attributes, type, checked: !isRequired && value === "on" });
+    return createElement("label", { class: "field checkbox" }, input, text);
   }
   let control;
   if (options) {

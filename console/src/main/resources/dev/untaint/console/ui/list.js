@@ -22,7 +22,7 @@ import { formatCount, formatQuantity } from "./text.js";
 export function createPagedList(signal, { path, columns, emptyText, renderPageHeader }, query) {
   const slot = createSlot(signal);
   const isFiltered = Object.values(query).some(Boolean);
-  /** The start of each page up to the current one. @type {{cursor: string | null, rowIndex: number}[]} */
+  /** The start of each page up to the current one. @type {{cursor: string | null, rowIndex: number, isRestart?: boolean}[]} */
   const starts = [...(getViewState(path) ?? [{ cursor: null, rowIndex: 0 }])];
   const position = createElement("span", { class: "muted position", role: "status" });
   const firstButton = createButton("First", () => showPage(1));
@@ -31,9 +31,10 @@ export function createPagedList(signal, { path, columns, emptyText, renderPageHe
   /** @type {(typeof starts)[0] | null} */
   let nextStart = null;
 
-  /** @param {number} pageNumber @param {Content} [notice] */
-  function showPage(pageNumber, notice) {
+  /** @param {number} pageNumber @param {boolean} [isRestart] saved, so that its notice outlasts another load of the list */
+  function showPage(pageNumber, isRestart = false) {
     starts.length = pageNumber;
+    starts[0] = { ...starts[0], isRestart };
     saveViewState(path, starts);
     const { cursor, rowIndex } = starts[pageNumber - 1];
     nextStart = null;
@@ -46,12 +47,11 @@ export function createPagedList(signal, { path, columns, emptyText, renderPageHe
         pageSignal,
         () =>
           loadPage(path, query, cursor, pageSignal).catch((error) => {
-            if (cursor !== null && error instanceof ApiError && error.code === "stale_cursor")
-              showPage(1, createNotice("warning", "The list has changed, so it starts again at its first page."));
+            if (cursor !== null && error instanceof ApiError && error.code === "stale_cursor") showPage(1, true);
             throw error;
           }),
         (page) => [
-          notice,
+          isRestart && createNotice("warning", "The list has changed, so it starts again at its first page."),
           renderPageHeader?.(page),
           renderGaps("This list is incomplete", page),
           renderPage(page, rowIndex),
@@ -77,7 +77,7 @@ export function createPagedList(signal, { path, columns, emptyText, renderPageHe
     );
   }
 
-  showPage(starts.length);
+  showPage(starts.length, starts[0].isRestart);
   const toolbar = createToolbar(firstButton, previousButton, nextButton, position, createExportButtons(path, query));
   return createElement("div", { class: "stack" }, toolbar, slot.element);
 }

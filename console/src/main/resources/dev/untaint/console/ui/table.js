@@ -83,9 +83,8 @@ function renderPayloads({ payload, new_payload: newPayload, reconciled, error })
   ];
 }
 
-/** @type {Column<Api.Effect>[]} */
+/** They follow a column of the status. @type {Column<Api.Effect>[]} */
 export const EFFECT_COLUMNS = [
-  STATUS_COLUMN,
   SERVICE_COLUMN,
   createTextColumn("Type", "type"),
   { title: "Payload", render: renderPayloads },

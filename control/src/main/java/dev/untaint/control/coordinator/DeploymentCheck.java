@@ -68,7 +68,7 @@ final class DeploymentCheck {
                     || !others.isEmpty()
                     || (stop.kind() == CodeStop.Kind.MISSING_CODE && codeAgeMillis < MIN_CODE_AGE_MILLIS);
             if (stop.kind() == CodeStop.Kind.USED_CODE ? isReplaced : isUnsettled) {
-                waits.add("the deployment of service " + stop.service() + describeProcesses(others));
+                waits.add("the deployment of service " + stop.service() + describeProcesses(stop, members, others));
                 isObsolete |= isReplaced;
                 delaysPlan |= codeAgeMillis < MAX_PLAN_DELAY_MILLIS;
             }
@@ -124,12 +124,19 @@ final class DeploymentCheck {
         return code != null && code.getDigest(stop.kind()) == stop.digest();
     }
 
-    private static String describeProcesses(List<Member> others) {
-        return others.isEmpty()
-                ? ""
-                : others.stream()
-                        .limit(MAX_NAMED_PROCESSES)
-                        .map(Member::name)
-                        .collect(Collectors.joining(", ", " (other or unknown code on ", ")"));
+    /** {@code others} are the {@code members} without the code of {@code stop}. The rest lack what a call needs. */
+    private static String describeProcesses(CodeStop stop, List<Member> members, List<Member> others) {
+        if (others.isEmpty()) {
+            return "";
+        }
+        List<Member> lacking =
+                members.stream().filter(member -> !others.contains(member)).toList();
+        String lack = stop.kind() == CodeStop.Kind.MISSING_OPTION ? "RESUBMITTABLE" : "a handler or version";
+        return " (" + (lacking.isEmpty() ? "" : lack + " is missing on " + joinNames(lacking) + "; ")
+                + "other or unknown code on " + joinNames(others) + ")";
+    }
+
+    private static String joinNames(List<Member> members) {
+        return members.stream().limit(MAX_NAMED_PROCESSES).map(Member::name).collect(Collectors.joining(", "));
     }
 }

@@ -141,11 +141,16 @@ final class ProgressMonitor {
         }
         RepairProgress progress = progressByRepair.get(repair.id());
         long now = node.getMonotonicMillis();
-        if (progress == null || !progress.isBlocked(now)) {
+        if (progress == null || !progress.isBlocked(now) || (status.phase() == Phase.PLANNED && isIdle(run))) {
             return status;
         }
         List<String> unstableGroups = progress.listUnstableGroups(now);
         return status.withBlockedOn(unstableGroups.isEmpty() ? describeWaits(repair, run) : unstableGroups);
+    }
+
+    /** Returns whether a plan with {@code run} waits neither for its own round nor for the current repair. */
+    private boolean isIdle(@Nullable RunControl run) {
+        return run != null ? !run.isRoundRunning() : state.findCurrent() == null;
     }
 
     /** Names what the groups wait for that have lost the done repair of {@code epoch}, and apply it again. */
@@ -180,6 +185,9 @@ final class ProgressMonitor {
         if (repair.state() instanceof Repair.Committed commit) {
             streamFinishReports(commit)
                     .forEach(report -> names.addAll(report.activity().waitingFor()));
+            if (!names.isEmpty() && state.getPolicies().getPolicy().holdsCompensators()) {
+                names.add("release-effects (if a compensator is due)");
+            }
         }
         if (names.isEmpty()) {
             names.addAll(groups.describeGroups(group -> {

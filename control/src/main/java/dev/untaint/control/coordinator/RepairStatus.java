@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blockedOn not empty exactly if the phase is {@link Phase#BLOCKED}, or if it is {@link Phase#DONE} and the
  *     sweep is blocked, or a log group that has lost the repair has yet to apply it again, or if it is {@link
- *     Phase#PLANNED} and lists requests that another process of their service may be able to run
+ *     Phase#PLANNED} and lists requests that another process of their service may be able to run, or a new preview
+ *     would wait
  * @param changedFields the dirty fields until the sweep has ended
  * @param sweptFields the fields that the shards have changed so far
  * @param replayProgress present while the replay engine works on the repair
@@ -73,10 +74,10 @@ public record RepairStatus(
 
     /** Returns this status as blocked on {@code names}, if the repair has anything left to do. */
     public RepairStatus withBlockedOn(List<String> names) {
-        if (repair.isSweeping()) {
+        if (repair.isSweeping() || phase == Phase.PLANNED) {
             return new RepairStatus(repair, phase, names, counts, changedFields, sweptFields);
         }
-        boolean resting = phase == Phase.PLANNED || phase == Phase.DONE || phase == Phase.CANCELLED;
+        boolean resting = phase == Phase.DONE || phase == Phase.CANCELLED;
         return resting
                 ? this
                 : new RepairStatus(

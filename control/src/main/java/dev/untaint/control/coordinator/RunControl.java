@@ -251,6 +251,11 @@ final class RunControl {
         return completeRoundStartMillis > timeMillis;
     }
 
+    /** Returns false while a run that only traces is idle between two rounds. */
+    boolean isRoundRunning() {
+        return completeRound < round;
+    }
+
     /** Returns whether the last complete round began after the apply. The counts of a plan's round can be stale. */
     boolean isCountedAfterApply() {
         return countedAfterApply;

@@ -49,7 +49,8 @@ class ReplayDeploymentTest {
 
         assertThat(getStatus().phase()).isEqualTo(Phase.BLOCKED);
         assertThat(getStatus().blockedOn())
-                .containsExactly("the deployment of service s1 (other or unknown code on "
+                .containsExactly("the deployment of service s1 (a handler or version is missing on "
+                        + owner.getInfo().getName() + "; other or unknown code on "
                         + peer.getInfo().getName() + ")");
         restartProcess(owner, false);
         assertRequestIsKept();
@@ -107,6 +108,25 @@ class ReplayDeploymentTest {
         assertThat(getStatus().phase()).isEqualTo(Phase.BLOCKED);
         restartProcess(owner, false);
         assertRequestIsKept();
+    }
+
+    @Test
+    void planNamesTheShardForWhichItsPreviewWaits() {
+        planReplay();
+        scenario.runFor(20_000);
+        assertThat(getStatus().blockedOn()).isEmpty();
+
+        scenario.runCommand(USER, B, call(createQuery(A, Scenario.GET)), add(5));
+        owner.getProcess().crash();
+        peer.getProcess().crash();
+        scenario.runFor(20_000);
+        assertThat(getStatus().phase()).isEqualTo(Phase.PLANNED);
+        assertThat(getStatus().blockedOn()).containsExactly(owner.getInfo().getName());
+
+        owner.restart(SimulatedStore.Recovery.INTACT);
+        peer.restart(SimulatedStore.Recovery.INTACT);
+        scenario.runFor(20_000);
+        assertThat(getStatus().blockedOn()).isEmpty();
     }
 
     private void restartProcess(ShardNode node, boolean isOutdated) {

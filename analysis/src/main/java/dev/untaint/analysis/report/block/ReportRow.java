@@ -71,7 +71,16 @@ public sealed interface ReportRow {
     record Violation(String service, @Nullable String key, String rule) implements ReportRow {}
 
     /** {@code changes} are those of the root call. */
-    record Replayed(FoundRequest request, CallChanges changes, boolean responseChanged) implements ReportRow {}
+    record Replayed(FoundRequest request, CallChanges changes, boolean responseChanged) implements ReportRow {
+        /** Returns whether the request had succeeded, and fails in the replay. */
+        public boolean isNewlyFailed() {
+            return responseChanged && hasSucceeded(changes.outputBefore()) && !hasSucceeded(changes.outputAfter());
+        }
+
+        private static boolean hasSucceeded(@Nullable RecordedOutput output) {
+            return output != null && output.outcome() == Outcome.OK;
+        }
+    }
 
     /** {@code origin} is null and {@code pass} is 0 if the root call has no record. */
     record Stopped(

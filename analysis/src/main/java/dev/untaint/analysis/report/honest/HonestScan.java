@@ -12,7 +12,6 @@ import dev.untaint.analysis.report.scan.ClosureScan;
 import dev.untaint.analysis.report.scan.GroupClosure;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Op;
-import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
@@ -33,7 +32,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lists what a repair does to the honest requests whose calls ran in one log group. It runs once, in parallel
@@ -146,7 +144,7 @@ public final class HonestScan {
         var row = new ReportRow.Replayed(request, changes, hasChangedResponse(changes));
         if (kinds.contains(Kind.KEPT)) {
             writer.addRequestId(Category.of(Kind.KEPT, service, root.handler()), request.getId());
-            if (row.responseChanged() && hasSucceeded(changes.outputBefore()) && !hasSucceeded(changes.outputAfter())) {
+            if (row.isNewlyFailed()) {
                 writer.addRequestId(Category.of(Kind.FAILED), request.getId());
             }
         }
@@ -175,10 +173,6 @@ public final class HonestScan {
         return before != null
                 && after != null
                 && (before.outcome() != after.outcome() || !Arrays.equals(before.body(), after.body()));
-    }
-
-    private static boolean hasSucceeded(@Nullable RecordedOutput output) {
-        return output != null && output.outcome() == Outcome.OK;
     }
 
     private static boolean isStop(long cause) {

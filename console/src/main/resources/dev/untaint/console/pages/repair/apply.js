@@ -2,15 +2,18 @@ import { createThroughputView, recordRepairState } from "../../charts/throughput
 import { ApiError, getJson, postJson } from "../../lib/api.js";
 import { getViewState, saveViewState } from "../../lib/location.js";
 import { hasReviewedSize } from "../../lib/review.js";
+import { createAsyncView } from "../../ui/async-view.js";
 import { openCurrentConfirmation } from "../../ui/dialog.js";
 import { createElement } from "../../ui/dom.js";
 import { createFields, createForm, getFormValues } from "../../ui/forms.js";
 import { createCard, createColumns, createLoadingState, createNotice } from "../../ui/layout.js";
 import { formatCount, formatQuantity } from "../../ui/text.js";
 import { createConfirmationFields, replaceConfirmationNames } from "./confirmations.js";
+import { renderWaits } from "./header.js";
 import { describeHeldCounts } from "./held.js";
 import { createProgressView } from "./progress.js";
-import { countEffects, createReportView } from "./report.js";
+import { countEffects, createReportView, mergeGaps } from "./report.js";
+import { describeRestoration } from "./restoration.js";
 
 /** @typedef {import("../../lib/review.js").Review} Review */
 /** @typedef {{bound: number, rerunBound: number | null}} Bounds */
@@ -39,13 +42,14 @@ function describeHonestRequests(honest, changes, rerunBound) {
   return [
     `It loses ${formatQuantity(honest.lost, "honest request")} and keeps ${formatCount(honest.kept)}, or up to ${formatCount(rerunBound)}. `,
     `Responses that would have differed: ${formatCount(honest.changed_responses)}. `,
+    honest.failed > 0 && `Kept requests that had succeeded, and now fail: ${formatCount(honest.failed)}. `,
     changedCount > 0 && `Attempted with another payload: ${formatQuantity(changedCount, "effect")}. `,
   ];
 }
 
-/** @param {Api.Repair} repair @param {Api.ChangeSummary} changes @returns {Field[]} */
-function createReleaseFields(repair, changes) {
-  const heldCounts = describeHeldCounts(repair, changes);
+/** @param {Api.Repair} repair @param {Api.Summary} summary @returns {Field[]} */
+function createReleaseFields(repair, summary) {
+  const heldCounts = describeHeldCounts(summary);
   if (heldCounts === null && !repair.replay) return [];
   const hint = `The plan holds ${heldCounts ?? "nothing so far"}. A release can repeat an attempted action. Without it, held work waits on the worklist.`;
   return [{ name: "release_held", label: "Release what the repair holds, at its commit", hint, type: "checkbox" }];
@@ -77,11 +81,13 @@ function createApplyConfirmation(repair, summary, review, bounds) {
   const { bound, rerunBound } = bounds;
   checkBound(requests.total, "request", bound);
   checkBound(honest.kept, "rerun", rerunBound);
+  const gaps = mergeGaps([requests, changes, honest]);
   const pendingCount = countEffects(changes, "pending");
   return {
     title: `Apply repair ${repair.id}?`,
     description: [
       !hasReviewedSize(review, summary) && `The plan has changed since you reviewed ${describeReview(review)}. `,
+      describeRestoration(repair),
       `This undoes ${formatQuantity(requests.total, "request")}, or up to ${formatCount(bound)} with live traffic, and changes about `,
       `${formatQuantity(changes.total, "field")}. `,
       describeHonestRequests(honest, changes, rerunBound),
@@ -90,9 +96,10 @@ function createApplyConfirmation(repair, summary, review, bounds) {
       pendingCount > 0 &&
         `${formatQuantity(pendingCount, "pending effect")} will be cancelled, unless executed before the commit. `,
       changes.violations > 0 && `${formatQuantity(changes.violations, "key rule")} would be broken. `,
+      gaps.incomplete && `These figures are incomplete: ${gaps.incomplete_reasons.join("; ")}. `,
       "A committed repair cannot be cancelled.",
     ],
-    fields: [...createConfirmationFields(summary), ...createReleaseFields(repair, changes)],
+    fields: [...createConfirmationFields(summary), ...createReleaseFields(repair, summary)],
     confirmLabel: "Apply the repair",
     /** @param {Record<string, string>} checkedValues */
     async onConfirm(checkedValues) {
@@ -111,10 +118,19 @@ function createApplyForm(context, review, computePreview) {
   /** @param {Record<string, string>} values */
   function confirmApply(values) {
     const bounds = { bound: Number(values.bound), rerunBound: review.reruns ? Number(values.rerunBound) : null };
-    openCurrentConfirmation(async (signal) => {
-      const summary = await computePreview(signal);
-      return createApplyConfirmation(await getJson(context.path, {}, signal), summary, review, bounds);
-    });
+    openCurrentConfirmation(
+      async (signal) => {
+        const summary = await computePreview(signal);
+        return createApplyConfirmation(await getJson(context.path, {}, signal), summary, review, bounds);
+      },
+      (signal) =>
+        createAsyncView(
+          signal,
+          () => getJson(context.path, {}, signal),
+          renderWaits,
+          () => true,
+        ),
+    );
   }
   const reviewedSize = describeReview(review);
   /** @type {Field[]} */

@@ -2,7 +2,7 @@ import { formatJson } from "../../lib/json.js";
 import { createExportButton, createExportButtons } from "../../ui/export.js";
 import { createCard, createToolbar } from "../../ui/layout.js";
 import { createTable, createTextColumn } from "../../ui/table.js";
-import { computeSummary } from "./report.js";
+import { computeSummary, mergeGaps } from "./report.js";
 
 const REPORTS = [
   { name: "summary", title: "Summary", content: "Counts per service, handler and effect type, and the timeline." },
@@ -37,6 +37,12 @@ const REPORTS = [
     content: "The kept requests that got no reply from a corrupted service.",
   },
   {
+    name: "external-calls",
+    title: "External calls",
+    content: "What removed requests have sent to services outside Untaint, and what reruns no longer send.",
+  },
+  { name: "orphans", title: "Orphans", content: "The child requests whose sender's record was lost." },
+  {
     name: "expired-work",
     title: "Work of expired requests",
     content: "The pending children and effects of requests past the retention, and whether the repair stops each.",
@@ -59,12 +65,15 @@ const REPORTS = [
 /** @param {string} path @param {AbortSignal} signal */
 async function loadCompleteSummary(path, signal) {
   const summary = await computeSummary(path, signal, ({ ready }) => ready);
-  const reasons = [summary.requests, summary.changes, summary.exposed].flatMap(
-    (section) => section?.incomplete_reasons ?? [],
-  );
   return {
     blob: new Blob([formatJson(summary)]),
-    gaps: { incomplete: reasons.length > 0, incomplete_reasons: [...new Set(reasons)] },
+    gaps: mergeGaps([
+      summary.requests,
+      summary.changes,
+      summary.honest_requests,
+      summary.lost_replies,
+      summary.exposed,
+    ]),
   };
 }
 

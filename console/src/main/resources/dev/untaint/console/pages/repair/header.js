@@ -48,6 +48,25 @@ function countGrowth(repair) {
   );
 }
 
+/** Returns a notice if the repair, or a new preview of its plan, waits. @param {Api.Repair} repair */
+export function renderWaits({ blocked_on: names, epoch, state }) {
+  const uncommittedText =
+    state === "planned"
+      ? "Until they respond, a new preview can wait, and the repair cannot commit."
+      : "The repair continues when they respond and finish their part.";
+  return (
+    names.length > 0 &&
+    createNotice(
+      "danger",
+      epoch !== null && "The repair is committed, and every new request sees it. ",
+      `Waiting for ${names.join(", ")}. `,
+      epoch === null
+        ? uncommittedText
+        : "A shard that is up may be waiting for an effect or a compensator, or lack an operation: see its log.",
+    )
+  );
+}
+
 /** @param {Api.Repair} repair @param {boolean} isOperator @param {string} tabName */
 export function renderHeader(repair, isOperator, tabName) {
   const { id, state, reason } = repair;
@@ -57,7 +76,7 @@ export function renderHeader(repair, isOperator, tabName) {
   cancelButton.dataset.planned = String(state === "planned");
   const actions = isOperator && [
     isCancellable && cancelButton,
-    state === "done" && createRestoreButtons(id),
+    state === "done" && createRestoreButtons(repair),
     state === "planned" &&
       tabName !== "apply" &&
       createLink("Continue to apply", `/repairs/${id}/apply`, {}, "button primary"),
@@ -68,7 +87,10 @@ export function renderHeader(repair, isOperator, tabName) {
     createElement(
       "span",
       {},
-      `${formatCount(repair.marked_requests)} marked, ${formatCount(repair.tainted_requests)} ${repair.replay ? `removed, ${formatCount(repair.replay.rerun_requests)} rerun` : "tainted"}${isCancellable ? " so far" : ""}`,
+      repair.target_repair_id == null
+        ? `${formatCount(repair.marked_requests)} marked, `
+        : `${formatCount(repair.replay?.restored_requests)} restored, `,
+      `${formatCount(repair.tainted_requests)} ${repair.replay ? `removed, ${formatCount(repair.replay.rerun_requests)} rerun` : "tainted"}${isCancellable ? " so far" : ""}`,
     );
   const growth = countGrowth(repair);
   const matchCount = findMatchCount(repair) ?? Infinity;
@@ -106,15 +128,7 @@ export function renderHeader(repair, isOperator, tabName) {
         "warning",
         `The plan has grown by ${formatQuantity(growth, "request")} since the preview that you reviewed. Refresh the preview to see their changes and effects.`,
       ),
-    repair.blocked_on.length > 0 &&
-      createNotice(
-        "danger",
-        repair.epoch !== null && "The repair is committed, and every new request sees it. ",
-        `Waiting for ${repair.blocked_on.join(", ")}. `,
-        repair.epoch === null
-          ? "The repair continues when they respond and finish their part."
-          : "A shard that is up may be waiting for an effect or a compensator, or lack an operation: see its log.",
-      ),
+    renderWaits(repair),
     repair.warnings?.map((warning) =>
       createNotice("warning", "Warning: ", renderText(replaceConfirmationNames(warning))),
     ),

@@ -1,8 +1,9 @@
 // The parts of a summary that say what a repair does to honest requests.
 
 import { createCard, createColumns, createDescriptionList, createNotice } from "../../ui/layout.js";
-import { createCountColumn, createTable, HANDLER_COLUMN, STATUS_COLUMN } from "../../ui/table.js";
+import { createCountColumn, createTable, HANDLER_COLUMN } from "../../ui/table.js";
 import { createLink, formatCount, formatQuantity, renderText, renderTime } from "../../ui/text.js";
+import { createReportStatusColumn } from "./held.js";
 
 /** @type {Record<string, string>} */
 export const STOP_REASONS = {
@@ -34,20 +35,27 @@ function describeReplayable({ replayable }, repair) {
 }
 
 /** Says how much honest work the repair keeps and loses. @param {import("./report.js").Report} report @param {string} path */
-export function renderHonestTotals({ honest_requests: honest, repair }, path) {
+export function renderHonestTotals({ honest_requests: honest, repair, restorations }, path) {
   if (honest === null) return null;
   if (!repair.replay) {
     const loss = `This removal loses ${formatQuantity(honest.lost, "honest request")}.`;
-    return honest.lost > 0 && createNotice("warning", `${loss} ${describeReplayable(honest, repair)}`);
+    return (
+      honest.lost > 0 &&
+      restorations.length === 0 &&
+      createNotice("warning", `${loss} ${describeReplayable(honest, repair)}`)
+    );
   }
   return createCard(
-    "Honest requests",
-    "Kept requests run again or are restored. Corrected ones then write, send, emit or return something else.",
+    repair.mode === "revert" ? "Honest and marked requests" : "Honest requests",
+    "Kept requests run again or are restored. Corrected ones then write, send, emit or return something else. Export has them, as Replayed requests.",
     createDescriptionList("metrics", {
-      Kept: formatCount(honest.kept),
+      Kept: createLink(formatCount(honest.kept), `${path}/export`),
+      Restored:
+        repair.target_repair_id != null && createLink(formatCount(repair.replay.restored_requests), `${path}/export`),
       Corrected: formatCount(honest.corrected),
       "Other response": createLink(formatCount(honest.changed_responses), `${path}/responses`),
-      "Now failing": honest.failed > 0 && formatCount(honest.failed),
+      "Now failing":
+        honest.failed > 0 && createLink(formatCount(honest.failed), `${path}/responses`, { newly_failed: "true" }),
       Moved: honest.moved > 0 && createLink(formatCount(honest.moved), `${path}/moved`),
       Lost: createLink(formatCount(honest.lost), `${path}/stopped`),
     }),
@@ -60,7 +68,12 @@ export function renderHonestRequests(honest, path) {
   const handlerColumns = [
     HANDLER_COLUMN,
     createCountColumn("Kept", "kept"),
-    createCountColumn("Other response", "changed_responses"),
+    {
+      title: "Other response",
+      isNumeric: true,
+      render: ({ service, handler, changed_responses: count }) =>
+        createLink(formatCount(count), `${path}/responses`, { service, handler }),
+    },
   ];
   /** @type {Column<(typeof honest.stop_reasons)[0]>[]} */
   const stopColumns = [
@@ -121,12 +134,12 @@ export function renderPinNotices({ honest_requests: honest, committed, repair },
   ];
 }
 
-/** @param {Api.HonestSummary} honest @param {string} path */
-export function renderNewChildren({ new_children: rows }, path) {
+/** @param {Api.HonestSummary} honest @param {Api.Repair} repair @param {string} path */
+export function renderNewChildren({ new_children: rows }, repair, path) {
   /** @type {Column<(typeof rows)[0]>[]} */
   const columns = [
     HANDLER_COLUMN,
-    STATUS_COLUMN,
+    createReportStatusColumn(repair),
     {
       title: "Requests",
       isNumeric: true,

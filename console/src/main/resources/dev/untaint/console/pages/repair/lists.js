@@ -14,6 +14,7 @@ import {
   TIME_COLUMN,
 } from "../../ui/table.js";
 import { createLink, renderValue } from "../../ui/text.js";
+import { createReportStatusColumn } from "./held.js";
 import { computeSummary, createPreviewToolbar } from "./report.js";
 
 const SERVICE_FILTER = { name: "service", label: "Service" };
@@ -92,10 +93,13 @@ export function renderRequestsTab(context) {
   const list = createReportList(context, filters, {
     path: `${context.path}/requests`,
     columns,
-    emptyText: "No request.",
+    emptyText: "No request is removed.",
   });
   const description = context.repair.replay
-    ? "The requests that the replay removes. Tainted ones are stopped, or are child requests that are no longer sent."
+    ? [
+        "The requests that the replay removes. Tainted ones are stopped, or are child requests that are no longer sent.",
+        context.repair.target_repair_id != null && " Export has the restored ones, among Replayed requests.",
+      ]
     : "Marked requests were selected. Tainted ones depended on them. Both are undone.";
   return createCard("Requests", description, list);
 }
@@ -129,11 +133,11 @@ export function renderEffectsTab(context) {
   );
   const list = createReportList(context, [SERVICE_FILTER, { name: "type", label: "Type" }, statusFilter], {
     path: `${context.path}/effects`,
-    columns: EFFECT_COLUMNS,
+    columns: [createReportStatusColumn(context.repair), ...EFFECT_COLUMNS],
     emptyText: "The requests emitted no effect.",
   });
   const description = isCommitted
-    ? "Irreversible, unknown, changed, held and failed effects are on the worklist."
+    ? "Irreversible, unknown, changed, held and failed effects are on the worklist, with their releases and sign-offs."
     : "The repair cancels pending effects and compensates compensable ones. Irreversible, changed and held ones go on the worklist.";
   return createCard("Effects", description, list);
 }

@@ -63,9 +63,9 @@ export function createPlanForm(selector, matchCount) {
   });
 }
 
-/** @param {string} id that of a repair that is done */
-export function createRestoreButtons(id) {
-  return RESTORATIONS.map(({ mode, label, subject }) =>
+/** A repair with a target has marked no requests, and so has no revert. @param {Api.Repair} repair one that is done */
+export function createRestoreButtons({ id, target_repair_id: targetId }) {
+  return RESTORATIONS.filter(({ mode }) => mode !== "revert" || targetId == null).map(({ mode, label, subject }) =>
     createButton(`${label}…`, () =>
       openConfirmation({
         title: `${label} repair ${id}?`,

@@ -8,16 +8,23 @@ import { createLink, formatCount } from "../../ui/text.js";
 const GONE_STATUS = 410;
 
 /**
+ * Returns null once the worklist has expired.
+ * @param {string} path that of a repair that is done @param {AbortSignal} signal @returns {Promise<Api.WorklistSummary | null>}
+ */
+export function findWorklistSummary(path, signal) {
+  return getJson(`${path}/worklist/summary`, {}, signal).catch((error) => {
+    if (error instanceof ApiError && error.status === GONE_STATUS) return null;
+    throw error;
+  });
+}
+
+/**
  * Returns a notice if the worklist of a repair has or may have such rows.
  * @param {string} id @param {AbortSignal} signal @returns {Promise<Content>}
  */
 async function loadNotice(id, signal) {
   const path = `/repairs/${id}/worklist`;
-  /** @type {Api.WorklistSummary | null} */
-  const summary = await getJson(`${path}/summary`, {}, signal).catch((error) => {
-    if (error instanceof ApiError && error.status === GONE_STATUS) return null;
-    throw error;
-  });
+  const summary = await findWorklistSummary(`/repairs/${id}`, signal);
   /** @type {Api.WorklistItem[]} */
   const openRows = summary?.open ? await getJsonLines(path, { open: "true" }, signal) : [];
   const count = openRows.filter((row) => row.sign_off !== null).length;

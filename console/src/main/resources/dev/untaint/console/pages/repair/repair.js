@@ -52,7 +52,8 @@ const TABS = [
 ];
 
 /** The tab is rendered again when this value changes. @param {Api.Repair} repair */
-function getPhase({ state }) {
+function getPhase({ state, expires_at: expiresAt }) {
+  if (state === "blocked" && expiresAt !== undefined) return "tracing";
   return ["staging", "fencing", "applying", "blocked"].includes(state) ? "running" : state;
 }
 

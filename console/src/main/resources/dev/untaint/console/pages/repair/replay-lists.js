@@ -11,9 +11,9 @@ import {
   REQUEST_COLUMN,
   REQUEST_COLUMNS,
   SERVICE_COLUMN,
-  STATUS_COLUMN,
 } from "../../ui/table.js";
 import { renderHandler, renderId, renderKeyLink, renderRequestLink, renderTime, renderValue } from "../../ui/text.js";
+import { createReportStatusColumn } from "./held.js";
 import { describeStop, STOP_REASONS } from "./honest.js";
 import { createExplainColumn, createReportList } from "./lists.js";
 
@@ -41,7 +41,12 @@ export function renderResponsesTab(context) {
     { title: "Before the repair", render: (row) => renderResponse(row.outcome_before, row.output_before) },
     { title: "In the replay", render: (row) => renderResponse(row.outcome_after, row.output_after) },
   ];
-  const list = createReportList(context, REQUEST_FILTERS, {
+  const failureFilter = {
+    name: "newly_failed",
+    label: "Now failing",
+    options: { "": "any", true: "yes", false: "no" },
+  };
+  const list = createReportList(context, [...REQUEST_FILTERS, failureFilter], {
     path: `${context.path}/responses`,
     columns,
     emptyText: "No response changes.",
@@ -128,7 +133,7 @@ export function renderMovedTab(context) {
 export function renderNewChildrenTab(context) {
   /** @type {Column<Api.NewChild>[]} */
   const columns = [
-    STATUS_COLUMN,
+    createReportStatusColumn(context.repair),
     { title: "Request", render: (row) => renderId(row.request_id) },
     { title: "Due at", render: (row) => renderTime(row.due_at) },
     PRINCIPAL_COLUMN,
@@ -147,7 +152,7 @@ export function renderNewChildrenTab(context) {
   );
   return createCard(
     "New children",
-    "Child requests that only the replay sends. One that is due before the commit runs in the replay. Any other is held for a release.",
+    "Child requests that only the replay sends. One that is due before the commit runs in the replay. Any other is held for a release, which gives it another id. The worklist has those that are still held.",
     list,
   );
 }

@@ -1,6 +1,6 @@
 // The summary of a repair's report, which the Summary and Apply tabs share.
 
-import { getJson } from "../../lib/api.js";
+import { getJson, getJsonLines } from "../../lib/api.js";
 import { waitMillis } from "../../lib/delay.js";
 import { createReview, findReview, hasReviewedSize, recordReview, replaceReview } from "../../lib/review.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
@@ -8,14 +8,24 @@ import { createButton } from "../../ui/forms.js";
 import { createDescriptionList, createNotice, createToolbar, renderGaps } from "../../ui/layout.js";
 import { createLink, formatCount, formatQuantity, renderMuted, renderText, renderTime } from "../../ui/text.js";
 import { renderHonestTotals, renderPinNotices } from "./honest.js";
+import { renderRestorationNotices } from "./restoration.js";
 
-/** @typedef {Api.Summary & {repair: Api.Repair}} Report a summary, with the status that was read after it */
+/**
+ * A summary, with the status that was read after it, and the committed resubmits and reverts of its repair.
+ * @typedef {Api.Summary & {repair: Api.Repair, restorations: Api.Repair[]}} Report
+ */
 
 const SUMMARY_POLL_MILLIS = 500;
 
 /** @param {Api.ChangeSummary} changes @param {string[]} statuses */
 export function countEffects({ effects }, ...statuses) {
   return effects.filter(({ status }) => statuses.includes(status)).reduce((sum, { count }) => sum + count, 0);
+}
+
+/** Merges the gaps of those sections of a summary that are given. @param {(Api.Gaps | null)[]} sections @returns {Api.Gaps} */
+export function mergeGaps(sections) {
+  const reasons = new Set(sections.flatMap((section) => section?.incomplete_reasons ?? []));
+  return { incomplete: reasons.size > 0, incomplete_reasons: [...reasons] };
 }
 
 /** @param {Api.Summary} summary */
@@ -82,7 +92,7 @@ function renderMetrics({ requests, changes, exposed, committed }, path) {
     [committed ? "Fields changed" : "Fields to change"]: renderCount(changes?.total, "changes"),
     "Irreversible effects": renderEffectCount("irreversible"),
     "Changed effects": hasEffects("changed") && renderEffectCount("changed"),
-    "Held effects": hasEffects("held") && renderEffectCount("held"),
+    [committed ? "Held effects at the commit" : "Held effects"]: hasEffects("held") && renderEffectCount("held"),
     "Failed reconciliations": hasEffects("reconciliation_failed") && renderEffectCount("reconciliation_failed"),
     "Effects with unknown outcome": hasEffects("unknown") && renderEffectCount("unknown"),
     "Failed compensations": hasEffects("compensation_failed") && renderEffectCount("compensation_failed"),
@@ -119,7 +129,9 @@ export function createReportView({ signal, path, repair }, render) {
   }
   /** @param {Report} summary */
   const renderReport = (summary, review = recordPreview(summary)) => [
+    renderRestorationNotices(summary),
     renderHonestTotals(summary, path),
+    renderGaps("The counts of honest requests may be too low", summary.honest_requests),
     renderMetrics(summary, path),
     summary.error !== null &&
       createNotice("danger", "The report failed, and is being computed again: ", renderText(summary.error)),
@@ -144,6 +156,7 @@ export function createReportView({ signal, path, repair }, render) {
         `${formatQuantity(summary.lost_replies.total, "call")} of kept requests got no reply from a corrupted service. The attack may have caused that outage. `,
         createLink("Export the lost replies", `${path}/export`),
       ),
+    renderGaps("More replies may have been lost", summary.lost_replies),
     renderGaps("The handlers and writes of some requests are missing", summary.requests),
     renderGaps(
       summary.committed ? "More rules may be broken" : "Some rules, effects and values are not evaluated",
@@ -171,7 +184,12 @@ export function createReportView({ signal, path, repair }, render) {
         const summary = await getJson(`${path}/summary`, { refresh: needsRefresh ? "true" : null }, reportSignal);
         needsRefresh = false;
         if (needsNewReview && replaceReview(repair, summary)) needsNewReview = false;
-        return { ...summary, repair: await getJson(path, {}, reportSignal) };
+        /** @type {Api.Repair[]} */
+        const repairs = summary.committed ? await getJsonLines("/repairs", {}, reportSignal) : [];
+        const restorations = repairs.filter(
+          (other) => other.target_repair_id === repair.id && other.epoch !== null && other.mode !== "reapply",
+        );
+        return { ...summary, repair: await getJson(path, {}, reportSignal), restorations };
       };
       return createAsyncView(reportSignal, loadSummary, renderReport, (summary) => !summary.ready);
     });

@@ -1,17 +1,11 @@
 import { createFlowChart } from "../../charts/flows.js";
 import { createTimelineChart } from "../../charts/timeline.js";
 import { formatDuration } from "../../lib/time.js";
+import { createSlot } from "../../ui/async-view.js";
 import { createCard, createColumns, createLoadingState } from "../../ui/layout.js";
-import {
-  createCountColumn,
-  createTable,
-  createTextColumn,
-  KEY_COLUMN,
-  SERVICE_COLUMN,
-  STATUS_COLUMN,
-} from "../../ui/table.js";
+import { createCountColumn, createTable, createTextColumn, KEY_COLUMN, SERVICE_COLUMN } from "../../ui/table.js";
 import { createLink, formatCount, renderHandler, renderText } from "../../ui/text.js";
-import { renderHeldCounts } from "./held.js";
+import { createReportStatusColumn, createStillHeldView, describeHeldCounts, renderHeldCounts } from "./held.js";
 import { renderHonestRequests, renderNewChildren } from "./honest.js";
 import { createReportView } from "./report.js";
 
@@ -69,8 +63,8 @@ function renderTopFields({ top_fields: rows }, path) {
   );
 }
 
-/** @param {Api.ChangeSummary} changes @param {string} path */
-function renderChangeCounts({ services, effects }, path) {
+/** @param {Api.ChangeSummary} changes @param {Api.Repair} repair @param {string} path */
+function renderChangeCounts({ services, effects }, repair, path) {
   /** @type {Column<(typeof services)[0]>[]} */
   const serviceColumns = [
     { title: "Service", render: ({ service }) => createLink(service, `${path}/changes`, { service }) },
@@ -81,7 +75,7 @@ function renderChangeCounts({ services, effects }, path) {
   const effectColumns = [
     SERVICE_COLUMN,
     createTextColumn("Type", "type"),
-    STATUS_COLUMN,
+    createReportStatusColumn(repair),
     {
       title: "Effects",
       isNumeric: true,
@@ -108,12 +102,20 @@ function renderChangeCounts({ services, effects }, path) {
 /** @param {RepairContext} context */
 export function renderSummaryTab(context) {
   const { path } = context;
-  return createReportView(context, ({ requests, changes, honest_requests: honest, ready, repair }) => [
-    honest && repair.replay && renderHonestRequests(honest, path),
-    createColumns(changes && renderHeldCounts(repair, changes), honest && renderNewChildren(honest, path)),
-    requests && !repair.replay && renderSpread(requests),
-    changes && renderChangeCounts(changes, path),
-    createColumns(requests && renderHandlers(requests, path), changes && renderTopFields(changes, path)),
-    !ready && createLoadingState(requests ? "Counting the exposed queries…" : "Computing the report…"),
-  ]);
+  const stillHeld = createSlot(context.signal);
+  /** @param {import("./report.js").Report} report */
+  function renderSummary(report) {
+    const { requests, changes, honest_requests: honest, ready, committed, repair } = report;
+    if (committed && describeHeldCounts(report) !== null && !stillHeld.element.hasChildNodes())
+      stillHeld.show((signal) => createStillHeldView(path, signal));
+    return [
+      honest && repair.replay && renderHonestRequests(honest, path),
+      createColumns(renderHeldCounts(report, path), honest && renderNewChildren(honest, repair, path)),
+      requests && !repair.replay && renderSpread(requests),
+      changes && renderChangeCounts(changes, repair, path),
+      createColumns(requests && renderHandlers(requests, path), changes && renderTopFields(changes, path)),
+      !ready && createLoadingState(requests ? "Counting the exposed queries…" : "Computing the report…"),
+    ];
+  }
+  return [stillHeld.element, createReportView(context, renderSummary)];
 }

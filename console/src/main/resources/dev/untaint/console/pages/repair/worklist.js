@@ -1,4 +1,4 @@
-import { getJson, postJson } from "../../lib/api.js";
+import { ApiError, getJson, postJson } from "../../lib/api.js";
 import { createAsyncView } from "../../ui/async-view.js";
 import { openConfirmation, openCurrentConfirmation } from "../../ui/dialog.js";
 import { createElement } from "../../ui/dom.js";
@@ -62,6 +62,9 @@ const MEANINGS_BY_OUTCOME = {
   not_executed: "It was not executed. ",
 };
 
+const OTHER_ID_TEXT =
+  "The original of this restored cluster may have executed it under another id: ask the receiver by payload. ";
+
 /** New runs add rows of the last status at any time, so those are released only singly. */
 const RELEASABLE_STATUSES = [...HELD_STATUSES, "changed_effect"];
 
@@ -92,9 +95,16 @@ function renderCategories(summary, createSignOffButton) {
       render: (category) => (category.open === 0 ? createBadge("done") : createSignOffButton(category)),
     },
   ];
+  const childCategories = categories.filter(({ status }) => status === "held_child");
+  const childCount = childCategories.reduce((sum, category) => sum + category.total, 0);
+  const openChildCount = childCategories.reduce((sum, category) => sum + category.open, 0);
+  const openCounts = [
+    total > childCount && `${formatCount(open - openChildCount)} of ${formatQuantity(total - childCount, "effect")}`,
+    childCount > 0 && `${formatCount(openChildCount)} of ${formatQuantity(childCount, "child request")}`,
+  ];
   return [
     renderGaps("The worklist is incomplete", summary),
-    open > 0 && createNotice("warning", `${formatCount(open)} of ${formatQuantity(total, "effect")} open.`),
+    open > 0 && createNotice("warning", `${openCounts.filter(Boolean).join(" and ")} open.`),
     open === 0 && !summary.incomplete && createNotice("success", "No effect is open."),
     total > 0 && createTable(columns, categories, ""),
   ];
@@ -131,6 +141,27 @@ function renderSignOff({ actor, time, note }) {
   return [renderText(note), createElement("div", {}, renderMuted([renderText(actor), ", ", renderTime(time)]))];
 }
 
+/**
+ * Confirms a sign-off with the digest of a displayed row. After a refusal the user must see the new row, whose button has
+ * the new digest.
+ * @param {import("../../ui/dialog.js").Confirmation} confirmation
+ */
+function openRowConfirmation(confirmation) {
+  let isStale = false;
+  openCurrentConfirmation(async () => {
+    if (isStale) throw new Error("Go back, and review the row as it is now.");
+    return {
+      ...confirmation,
+      onConfirm: (values) =>
+        confirmation.onConfirm(values).catch((error) => {
+          isStale = error instanceof ApiError && error.code === "stale_review";
+          if (isStale) error.message = "Nothing is signed off: the row has changed since it was listed.";
+          throw error;
+        }),
+    };
+  });
+}
+
 /** @param {RepairContext} context */
 export function renderWorklistTab(context) {
   const path = `${context.path}/worklist`;
@@ -165,21 +196,22 @@ export function renderWorklistTab(context) {
     return createConfirmation({ ...scope, ...review }, `Sign off ${subject}?`, "Sign off", status, warning);
   }
 
-  /** @param {{service?: string, type?: string, effect_ids?: string[]}} scope @param {string} subject @param {{reviewed_open?: number}} review @returns {import("../../ui/dialog.js").Confirmation} */
-  function createRelease(scope, subject, { reviewed_open: expectedCount = 1 } = {}) {
+  /** @param {{service?: string, type?: string, effect_ids?: string[]}} scope @param {string} subject @param {{reviewed_open?: number, mayHaveOtherId?: boolean}} review @returns {import("../../ui/dialog.js").Confirmation} */
+  function createRelease(scope, subject, { reviewed_open: expectedCount = 1, mayHaveOtherId }) {
     return {
       title: `Release ${subject}?`,
       description: [
         scope.service !== undefined && `Service ${scope.service}, type ${scope.type}. `,
+        mayHaveOtherId && OTHER_ID_TEXT,
         "What you release runs when it is due, or at once. That cannot be undone, and can repeat an action that was already attempted.",
       ],
       fields: [{ name: "note", label: "Why it is released", isRequired: true }],
       confirmLabel: "Release",
       async onConfirm({ note }) {
-        const { released } = await postJson(`${path}/releases`, { ...scope, note }).finally(reloadItems);
+        const { released, skipped } = await postJson(`${path}/releases`, { ...scope, note }).finally(reloadItems);
         if (released !== expectedCount)
           throw new Error(
-            `Released ${formatCount(released)}, not ${formatCount(expectedCount)}. Go back, and check the rows.`,
+            `Released ${formatCount(released)}, not ${formatCount(expectedCount)}. ${skipped > 0 ? `Skipped ${formatCount(skipped)} that the original of this restored cluster may have executed under another id: release those singly. ` : ""}Go back, and check the rows.`,
           );
       },
     };
@@ -235,7 +267,7 @@ export function renderWorklistTab(context) {
     const review = { reviewed_digest: digest };
     if (signOff !== null && !open) {
       const confirmNote = () =>
-        openConfirmation(
+        openRowConfirmation(
           createConfirmation({ ...scope, ...review }, `Add a note to ${subject}?`, "Add the note", item.status),
         );
       return createButton("Add note", confirmNote, { subject: `to ${subject}` });
@@ -244,10 +276,14 @@ export function renderWorklistTab(context) {
       (RELEASABLE_STATUSES.includes(item.status) ||
         (item.outcome === "unknown" && item.later_status === "unchanged")) &&
         signOff === null &&
-        createButton("Release", () => openConfirmation(createRelease(scope, subject)), { subject }),
+        createButton(
+          "Release",
+          () => openConfirmation(createRelease(scope, subject, { mayHaveOtherId: item.may_have_other_id })),
+          { subject },
+        ),
       createButton(
         "Sign off",
-        () => openConfirmation(createSignOff(scope, `1 ${getNoun(item)}`, review, item.status)),
+        () => openRowConfirmation(createSignOff(scope, `1 ${getNoun(item)}`, review, item.status)),
         { subject },
       ),
     );
@@ -255,6 +291,7 @@ export function renderWorklistTab(context) {
 
   /** @type {Column<Api.WorklistItem>[]} */
   const columns = [
+    STATUS_COLUMN,
     ...EFFECT_COLUMNS,
     { title: "Key", render: renderTarget },
     {
@@ -264,6 +301,7 @@ export function renderWorklistTab(context) {
         item.later_sign_offs?.map(renderSignOff),
         isDiscarded(item) && renderMuted("Discarded: it has not run, and cannot be released. "),
         item.outcome && renderMuted(MEANINGS_BY_OUTCOME[item.outcome]),
+        item.may_have_other_id && renderMuted(OTHER_ID_TEXT),
         item.open && renderMuted(describeOpenReason(item)),
         createItemButton(item),
       ],

@@ -22,7 +22,7 @@ public enum RepairList {
     RESPONSES(
             "responses",
             String.join(" ", RequestRows.COLUMNS) + " " + RepairList.OUTPUT_COLUMNS,
-            "service handler principal"),
+            "service handler principal newly_failed"),
     STOPPED("stopped", String.join(" ", RequestRows.COLUMNS) + " reason pass", "service handler principal reason"),
     PINNED_WRITES(
             "pinned-writes", "request_id principal marked service key field before after", "service field marked"),

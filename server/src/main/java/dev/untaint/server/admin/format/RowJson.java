@@ -115,10 +115,12 @@ public final class RowJson {
             case ReportRow.Pairing pairing -> convertPairing(pairing);
             case ReportRow.Violation violation ->
                 createKeyRow(violation.service(), violation.key()).put("rule", violation.rule());
-            case ReportRow.Replayed(FoundRequest request, CallChanges changes, boolean responseChanged) -> {
-                ObjectNode json = RequestRows.createRow(request, false)
+            case ReportRow.Replayed replayed -> {
+                CallChanges changes = replayed.changes();
+                ObjectNode json = RequestRows.createRow(replayed.request(), false)
                         .put("restored", changes.restored())
-                        .put("response_changed", responseChanged);
+                        .put("response_changed", replayed.responseChanged())
+                        .put("newly_failed", replayed.isNewlyFailed());
                 yield addOutput(addOutput(json, "before", changes.outputBefore()), "after", changes.outputAfter());
             }
             case ReportRow.Stopped stopped ->
