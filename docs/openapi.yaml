@@ -477,6 +477,7 @@ paths:
       description: The kept requests whose response would have differed.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: newly_failed, in: query, schema: {type: boolean}}
         - $ref: '#/components/parameters/service'
         - $ref: '#/components/parameters/handler'
         - $ref: '#/components/parameters/principal'
@@ -1781,7 +1782,7 @@ components:
       properties:
         id: {type: string}
         state: {enum: [tracing, planned, staging, fencing, applying, blocked, done, cancelled]}
-        blocked_on: {type: array, items: {type: string}, description: 'Also of a `done` repair, while a log group applies it again after an accepted loss, and of a `planned` one, while the processes of a service differ in code that it needs.'}
+        blocked_on: {type: array, items: {type: string}, description: 'Also of a `done` repair that a log group applies again after an accepted loss, and of a `planned` one, while processes differ in code that it needs or a preview would wait.'}
         epoch: {type: [integer, 'null']}
         marked_requests: {type: [integer, 'null']}
         tainted_requests: {type: [integer, 'null'], description: 'The requests that it removes, which grow with live traffic. In a replay: the marked and the stopped ones, and the children that are no longer sent.'}
@@ -1891,10 +1892,11 @@ components:
 
     ReplayedRequest:
       $ref: '#/components/schemas/Request'
-      required: [restored, response_changed, outcome_before, output_before, outcome_after, output_after]
+      required: [restored, response_changed, newly_failed, outcome_before, output_before, outcome_after, output_after]
       properties:
         restored: {type: boolean}
         response_changed: {type: boolean}
+        newly_failed: {type: boolean, description: 'It had succeeded, and fails in the replay.'}
         outcome_before: {type: [string, 'null']}
         output_before: {}
         outcome_after: {type: [string, 'null']}
