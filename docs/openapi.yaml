@@ -1782,7 +1782,7 @@ components:
       properties:
         id: {type: string}
         state: {enum: [tracing, planned, staging, fencing, applying, blocked, done, cancelled]}
-        blocked_on: {type: array, items: {type: string}, description: 'Also of a `done` repair that a log group applies again after an accepted loss, and of a `planned` one, while processes differ in code that it needs or a preview would wait.'}
+        blocked_on: {type: array, items: {type: string}, description: 'Also of a `done` repair that a log group applies again after an accepted loss, and of a `planned` one, while processes differ in its code or a preview would wait.'}
         epoch: {type: [integer, 'null']}
         marked_requests: {type: [integer, 'null']}
         tainted_requests: {type: [integer, 'null'], description: 'The requests that it removes, which grow with live traffic. In a replay: the marked and the stopped ones, and the children that are no longer sent.'}
