@@ -140,6 +140,18 @@ class TracerTest {
     }
 
     @Test
+    void eachOperationAfterThatOfAMemberIsReadOnce() {
+        int operationCount = 5_000;
+        runAttack(step -> step.apply("list", 1));
+        IntStream.range(0, operationCount).forEach(index -> runUser(step -> step.apply("list", index)));
+
+        TestRun run = TestRun.traceAttacker(cluster);
+
+        assertThat(run.getFeed(0).operationCount).isEqualTo(operationCount);
+        assertThat(run.accessCount).hasValueLessThan(operationCount + 100);
+    }
+
+    @Test
     void longListOfOperationsIsSentOnceAndInParts() {
         runAttack(step -> step.apply("list", 1));
         TestRun run = TestRun.traceAttacker(cluster);

@@ -32,6 +32,9 @@ final class DeploymentCheck {
 
     private static final int MAX_NAMED_PROCESSES = 5;
 
+    /** The declared types follow changed code at once, and a lost, added or removed process within this time. */
+    private static final long TYPES_REFRESH_MILLIS = 100;
+
     /**
      * @param waits describes the services whose stops do not count yet
      * @param isObsolete no process is known to have the code that gave one of the stops
@@ -43,6 +46,8 @@ final class DeploymentCheck {
 
     private final PlacementTable table;
     private final MemberMonitor monitor;
+    private List<Object> typesVersion = List.of();
+    private Set<Cause.DeclaredType> declaredTypes = Set.of();
 
     DeploymentCheck(PlacementTable table, MemberMonitor monitor) {
         this.table = table;
@@ -78,9 +83,18 @@ final class DeploymentCheck {
 
     /**
      * Returns the types that any process declares, unless it is lost. Those of {@code knownTypes} stay until all other
-     * processes of their service have reported.
+     * processes of their service have reported. Each report of a group asks for them, so they are cached.
      */
-    Set<Cause.DeclaredType> listDeclaredTypes(List<Cause.DeclaredType> knownTypes) {
+    Set<Cause.DeclaredType> listDeclaredTypes(List<Cause.DeclaredType> knownTypes, long nowMillis) {
+        List<Object> version = List.of(monitor.getCodeChangeCount(), nowMillis / TYPES_REFRESH_MILLIS, knownTypes);
+        if (!version.equals(typesVersion)) {
+            typesVersion = version;
+            declaredTypes = collectDeclaredTypes(knownTypes);
+        }
+        return declaredTypes;
+    }
+
+    private Set<Cause.DeclaredType> collectDeclaredTypes(List<Cause.DeclaredType> knownTypes) {
         Set<Cause.DeclaredType> types = new LinkedHashSet<>();
         Map<String, Boolean> completenessByService = new HashMap<>();
         table.streamMembers()

@@ -50,6 +50,7 @@ final class MemberMonitor {
 
     private final LongSupplier monotonicMillis;
     private final Map<Integer, Entry> entries = new HashMap<>();
+    private long codeChangeCount;
     /** By shard id, the time since which the owner has served while its standby was disconnected. */
     private final Map<Integer, Long> cutOffMillisByShard = new HashMap<>();
 
@@ -70,8 +71,12 @@ final class MemberMonitor {
                         && now - previous.receivedMillis < SUSPECT_MILLIS
                 ? previous.liveSinceMillis
                 : now;
-        long codeSinceMillis =
-                previous != null && previous.report.code().equals(report.code()) ? previous.codeSinceMillis : now;
+        long codeSinceMillis = now;
+        if (previous != null && previous.report.code().equals(report.code())) {
+            codeSinceMillis = previous.codeSinceMillis;
+        } else {
+            codeChangeCount++;
+        }
         entries.put(report.member().nodeId(), new Entry(report, now, liveSinceMillis, codeSinceMillis));
     }
 
@@ -178,6 +183,11 @@ final class MemberMonitor {
     @Nullable CodeDigests findCode(int nodeId) {
         Entry entry = entries.get(nodeId);
         return entry == null ? null : entry.report.code();
+    }
+
+    /** Returns how often {@link #findCode} has changed for any member. */
+    long getCodeChangeCount() {
+        return codeChangeCount;
     }
 
     /** Returns the time since {@link #findCode} has changed. */

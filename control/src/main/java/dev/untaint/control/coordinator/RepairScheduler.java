@@ -129,7 +129,8 @@ final class RepairScheduler {
             return;
         }
         if (state.getRepairs().stream().anyMatch(Repair::isUncommitted)) {
-            Set<Cause.DeclaredType> types = deployments.listDeclaredTypes(state.getDeclaredTypes());
+            Set<Cause.DeclaredType> types =
+                    deployments.listDeclaredTypes(state.getDeclaredTypes(), term.node.getMonotonicMillis());
             if (!types.equals(Set.copyOf(state.getDeclaredTypes()))) {
                 proposeCommand(new MetadataCommand.SetDeclaredTypes(List.copyOf(types)));
                 return;

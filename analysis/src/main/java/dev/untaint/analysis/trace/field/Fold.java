@@ -304,9 +304,14 @@ public final class Fold {
 
     /** Returns true also if it sets {@link #unevaluated}. */
     private boolean observesDifference(EventBlock block, int start, int end, FoldState state) {
-        if (state.isOpaque() && block.getKind(start) != EventBlock.Kind.GET && isReconciler(block.getOffset(start))) {
-            return false;
-        }
+        // Only a step that would join is read from the history, since a field can have millions of other operations.
+        return hasDifferingEvent(block, start, end, state)
+                && !(state.isOpaque()
+                        && block.getKind(start) != EventBlock.Kind.GET
+                        && isReconciler(block.getOffset(start)));
+    }
+
+    private boolean hasDifferingEvent(EventBlock block, int start, int end, FoldState state) {
         Op.DerivedRead read = context.job.evaluatesOperations() ? block.findDerivedRead(end - 1) : null;
         if (read == null) {
             return block.observesDifference(start, end, state, evaluator);
