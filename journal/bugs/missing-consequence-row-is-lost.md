@@ -12,3 +12,8 @@ A group does not know which effects are `unchanged`, so it retains each undone c
 **Cost.** A new record type, only in the retained worklists. These entries count against their 16 MiB, and are dropped first, like refusals. The worklists that could list a dropped one are then flagged as incomplete.
 
 **Tests.** `MissedBookingTest.rowOfAnUndoneConsequenceOutlastsItsCommand` and `signedRowOfAMissingConsequenceOpensAgainWhenARemovalUndoesItsEffect`.
+
+## What is left
+
+A model-run tester showed that a row forgets its restoration when the restoring command expires: an unsigned row opens again, and a reopened one closes or vanishes. No fix has been tried, and it has no test.
+The group must also retain that delivery. It can find those with an undone record, but no index leads from a command to the refusals of its message.

@@ -18,7 +18,7 @@ A request that a selector matches, that is no longer sent, or whose sender is re
 First, a child failed when it first ran, and a removal then undid its sender: both had an open row, since `ReconcilerChildFailed` was outside the derived states. It is now its request's first row, and the same events close it.
 Second, a removal undid a child, and a later replay reran its sender, which booked the amount itself. The child was undone already, so no closure has it as unsent. At first the rows only got a warning, since a fix seemed to need a join across groups.
 It does not: the rerun sender binds its removed child too, so the child's own group has a revision with that binding. `MissingBookings` now reads it, also in the data of earlier builds.
-A row also asked for the old amount if the sender now sends another. It is now listed again, with the new input.
+A row also asked for the old amount if the sender now sends another. It is now listed again, with the new input. A signed row then stayed closed, so both amounts were booked, as a model-run tester showed. It now opens again.
 `MissedBookingTest` has `rowOfAFailedChildIsClosedWhileItsSenderIsUndone`, `rowOfAnUndoneChildIsClosedOnceItsSenderBooksDirectly` and `rowOfAnUndoneChildFollowsTheAmountThatItsSenderSends`.
 
 **What remains.** A closed row of a first failure opens again if an expiry separates its record from the request's first step. The row of a restored request ends with that request's records, also if it had reopened.

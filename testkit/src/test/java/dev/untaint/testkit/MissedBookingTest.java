@@ -155,14 +155,18 @@ class MissedBookingTest {
         }
     }
 
-    @Test
-    void rowOfAnUndoneChildFollowsTheAmountThatItsSenderSends() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowOfAnUndoneChildFollowsTheAmountThatItsSenderSends(boolean isSigned) throws InterruptedException {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
             String id = undoChild(cluster, -9);
+            if (isSigned) {
+                signOffFirstRow(cluster, id);
+            }
             String replayId = runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("accomplice")));
 
             assertThat(cluster.call("ada", GET_BALANCE, "forwarding", null)).isEqualTo(-9);
-            assertThat(listOpenRows(cluster, id)).isEmpty();
+            assertThat(listOpenRows(cluster, id)).as("the bookings to reverse").hasSize(isSigned ? 1 : 0);
             assertThat(listOpenRows(cluster, replayId)).containsExactly("reconciliation_failed book -10");
         }
     }
@@ -229,13 +233,7 @@ class MissedBookingTest {
             String removalId = runRepair(cluster, removal);
             assertThat(consumeMessage(cluster, tokens.take())).isEqualTo(409);
             String revertId = runRepair(cluster, RepairRequest.revert(removalId));
-            String path = AdminClient.getRepairPath(revertId) + "/worklist";
-            String rowId = cluster.getAdminClient()
-                    .getList(path)
-                    .getFirst()
-                    .path("effect_id")
-                    .asString();
-            cluster.getAdminClient().post(path + "/sign-offs", Map.of("effect_ids", List.of(rowId), "note", "Booked"));
+            signOffFirstRow(cluster, revertId);
             assertThat(listOpenRows(cluster, revertId)).isEmpty();
 
             runRepair(cluster, removal);
@@ -305,6 +303,16 @@ class MissedBookingTest {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
         }
+    }
+
+    private static void signOffFirstRow(TestCluster cluster, String repairId) throws InterruptedException {
+        String path = AdminClient.getRepairPath(repairId) + "/worklist";
+        String rowId = cluster.getAdminClient()
+                .getList(path)
+                .getFirst()
+                .path("effect_id")
+                .asString();
+        cluster.getAdminClient().post(path + "/sign-offs", Map.of("effect_ids", List.of(rowId), "note", "Booked"));
     }
 
     private static String runRepair(TestCluster cluster, RepairRequest request) throws InterruptedException {

@@ -244,7 +244,13 @@ public final class MissingBookings {
                 case REMOVED -> hasNewInput || (before == State.FAILED ? hadSteps : before != State.REMOVED);
             };
             if (isListed) {
-                addEvent(rows, epoch, RowEvent.Kind.LISTED, ReportRow.Pairing.RECONCILIATION_FAILED);
+                // If a person has booked the row that this one replaces, it must open again for the reversal.
+                boolean replacesRow = !rows.isEmpty() && (before == State.FAILED || before == State.REMOVED);
+                addEvent(
+                        replacesRow ? List.of(rows.getLast()) : rows,
+                        epoch,
+                        replacesRow ? RowEvent.Kind.RESOLVED : RowEvent.Kind.LISTED,
+                        ReportRow.Pairing.RECONCILIATION_FAILED);
                 rows.add(new Row(
                         first.offset(), first.shardId(), createFailure(booking, epoch, after), new ArrayList<>()));
             } else if (after != before && after == State.BOOKED) {
