@@ -159,7 +159,7 @@ final class CanonicalReader {
             return parser.readValueAs(type.javaType);
         }
         requireToken(JsonToken.START_OBJECT, type);
-        int startOffset = sources == null ? 0 : getTokenOffset();
+        int startOffset = sources == null ? 0 : getTokenOffset(parser);
         StoredClass storedClass = type.getStoredClass();
         if (!storedClass.isRecord) {
             enclosingObjects.push(createPlainObject(storedClass));
@@ -177,7 +177,7 @@ final class CanonicalReader {
                 parser.skipChildren();
             } else {
                 unknownMembers = unknownMembers.isEmpty() ? new HashMap<>() : unknownMembers;
-                unknownMembers.put(name, readRawValue());
+                unknownMembers.put(name, readRawValue(parser, json));
             }
         }
         Object value = storedClass.isRecord ? storedClass.createInstance(values) : enclosingObjects.pop();
@@ -191,7 +191,7 @@ final class CanonicalReader {
         if (sources != null) {
             var source = new Source(
                     value.getClass(),
-                    CharBuffer.wrap(json, startOffset, getTokenOffset() + 1),
+                    CharBuffer.wrap(json, startOffset, getTokenOffset(parser) + 1),
                     isExact ? null : new CanonicalWriter(sources, null, false).writeOwnMembers(value, storedClass),
                     unknownMembers,
                     null,
@@ -215,13 +215,14 @@ final class CanonicalReader {
         return value;
     }
 
-    private String readRawValue() {
-        int startOffset = getTokenOffset();
+    /** Returns the text of the current value of {@code parser}, which reads {@code json}. */
+    static String readRawValue(JsonParser parser, String json) {
+        int startOffset = getTokenOffset(parser);
         parser.skipChildren().finishToken();
         return json.substring(startOffset, (int) parser.currentLocation().getCharOffset());
     }
 
-    private int getTokenOffset() {
+    private static int getTokenOffset(JsonParser parser) {
         return (int) parser.currentTokenLocation().getCharOffset();
     }
 

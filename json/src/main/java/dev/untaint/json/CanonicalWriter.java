@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,13 +20,10 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.JavaType;
 
@@ -211,32 +207,11 @@ final class CanonicalWriter {
             differsFromFields |= !unknownMembers.isEmpty();
             unknownMembers.forEach((name, json) -> members.put(name, StoredClass.formatPrefix(name) + json));
             output.setLength(start);
-            Collection<String> ordered =
-                    source == null || unknownMembers.isEmpty() ? members.values() : listInStoredOrder(members, source);
+            Collection<String> ordered = source == null || unknownMembers.isEmpty()
+                    ? members.values()
+                    : MemberOrder.orderMembers(members, value, storedClass, source);
             output.append('{').append(String.join(",", ordered)).append('}');
         }
-    }
-
-    /**
-     * Returns the JSON of {@code members}, with the added ones last. An unknown member may be a later version's name
-     * for an added one, and of two names of one member a reader takes the last.
-     */
-    private static List<String> listInStoredOrder(Map<String, String> members, Source source) {
-        Collection<String> names = source.isImported() ? new TreeSet<>() : new LinkedHashSet<>();
-        try (JsonParser parser =
-                JsonCodec.MAPPER.createParser(source.storedJson().toString())) {
-            parser.nextToken();
-            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-                names.add(name);
-                parser.nextToken();
-                parser.skipChildren();
-            }
-        }
-        return Stream.concat(names.stream(), members.keySet().stream())
-                .distinct()
-                .map(members::get)
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     private void recordChange(StoredType type, boolean isConstructed, Set<String> writtenNames) {

@@ -141,10 +141,7 @@ final class StoredClass {
 
     /** Requires {@link #isFlat}. Returns whether a reader would construct a record with the fields of {@code value}. */
     boolean isReconstructible(Object value) {
-        @Nullable Object[] values = createZeroValues();
-        for (Member member : members) {
-            values[member.index] = member.field.getValue(value);
-        }
+        @Nullable Object[] values = getValues(value);
         Object copy = createInstance(values);
         for (Member member : members) {
             if (!Objects.equals(values[member.index], member.field.getValue(copy))) {
@@ -152,6 +149,28 @@ final class StoredClass {
             }
         }
         return true;
+    }
+
+    /** Returns whether a reader would supply a value for {@code member} if the JSON of {@code value} lacked it. */
+    boolean hasDefault(Object value, Member member) {
+        if (!isRecord) {
+            return false;
+        }
+        @Nullable Object[] values = getValues(value);
+        values[member.index] = member.zeroValue;
+        try {
+            return !Objects.equals(member.field.getValue(createInstance(values)), member.zeroValue);
+        } catch (UnstorableValueException _) {
+            return false; // The constructor requires the member.
+        }
+    }
+
+    private @Nullable Object[] getValues(Object value) {
+        @Nullable Object[] values = createZeroValues();
+        for (Member member : members) {
+            values[member.index] = member.field.getValue(value);
+        }
+        return values;
     }
 
     private void addField(AnnotatedField field) {
