@@ -15,3 +15,5 @@ Each group of fixes got its own range of tags in advance, which is why the numbe
 **Test.** `StoredReplaysTest` opens data that `76ec455c` wrote, with an open plan, held work and a finished replay.
 
 **Later.** The speed work raised the protocol to 12, for the engines' new messages, `Invoke`, `Deliver` and `ImportKeys`. It raised the schema to 13, since an older replica would read a failed engine's void revisions.
+
+The fixes of readiness, of process ids and of losses raised the protocol to 13 and the schema to 14. An older replica cannot apply `EvictMembers`, and would skip the new components of `FinishResumption`.

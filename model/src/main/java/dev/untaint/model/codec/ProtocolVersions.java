@@ -8,7 +8,7 @@ import java.util.OptionalInt;
  * range.
  */
 public record ProtocolVersions(int min, int max) {
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(12, 12);
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(13, 13);
 
     public static ProtocolVersions decode(int encoded) {
         return new ProtocolVersions(encoded & 0xFFFF, (encoded & 0xFFFF) + (encoded >>> Short.SIZE));

@@ -11,7 +11,7 @@ package dev.untaint.model.codec;
  */
 public final class VersionedCodec<T> implements Codec<T> {
     /** The schema version of the log commands and snapshots that this build writes. */
-    public static final int SCHEMA_VERSION = 13;
+    public static final int SCHEMA_VERSION = 14;
 
     /** The oldest schema version that this build reads. */
     public static final int MIN_SCHEMA_VERSION = 3;
