@@ -4,7 +4,10 @@ import dev.untaint.model.step.Limits;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.SimulatedSpillFile;
+import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.fault.FaultInjector;
 import dev.untaint.simulator.fault.LeaderChanges;
 import dev.untaint.simulator.fault.LogRollback;
@@ -35,6 +38,8 @@ public final class RandomRun {
     /** The promise of a violation that is an exception in a state machine. */
     public static final String NO_EXCEPTION = "no exception";
 
+    static final String SPILLED_EXTENT = "spilled extent";
+
     private static final String RETIREMENT = "retirement";
     private static final long MAX_RETIREMENT_MILLIS = 120_000;
     private static final double HEAVY_PROBABILITY = 0.02;
@@ -52,6 +57,7 @@ public final class RandomRun {
     private final Scale scale;
     private final boolean hasReplays;
     private final Simulation simulation;
+    private final Map<String, Long> spillCounts = new TreeMap<>();
     private @Nullable LeaderChanges leaderChanges;
     private int burstCount;
     private boolean isHealed;
@@ -111,6 +117,18 @@ public final class RandomRun {
         return this;
     }
 
+    /** Makes tracers and replay engines keep their pages in spill files. It must precede {@link #run}. */
+    public RandomRun addSpilling() {
+        Cluster cluster = simulation.getCluster();
+        cluster.setSpillFiles(() -> new SimulatedSpillFile(() -> spillCounts.merge(SPILLED_EXTENT, 1L, Long::sum)));
+        cluster.occupyTracerMemory();
+        for (LogNode node : cluster.getLogNodes()) {
+            node.getProcess().crash();
+            node.restart(SimulatedStore.Recovery.INTACT);
+        }
+        return this;
+    }
+
     public RunResult run() {
         List<Violation> violations;
         try {
@@ -122,6 +140,7 @@ public final class RandomRun {
             violations = List.of(new Violation(NO_EXCEPTION, stackTrace.toString()));
         }
         Map<String, Long> coverage = new TreeMap<>(simulation.getCoverage());
+        coverage.putAll(spillCounts);
         if (leaderChanges != null) {
             coverage.putAll(leaderChanges.getCounts());
         }

@@ -1,11 +1,13 @@
 package dev.untaint.simulator;
 
 import dev.untaint.control.coordinator.Repair;
+import dev.untaint.model.record.StreamRecord;
 import dev.untaint.protocol.message.StreamSummary;
 import dev.untaint.shard.ShardMetrics;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.invariant.ChangeFollower;
@@ -133,6 +135,17 @@ public final class Simulation {
         ShardNode owner =
                 cluster.getOwner(program.target().service(), program.target().key());
         return clients.submit(owner.getNewestInstance(), principal, program);
+    }
+
+    /** Restores {@code backup} for good, so a request that loses a step may run again with other results. */
+    public void loseLaterRecords(GroupBackup backup) {
+        backup.restore();
+        calls.forgetDurableSteps(cluster.getDurableState().getRecords().stream()
+                .filter(backup::lacksRecord)
+                .flatMap(durable -> durable.record() instanceof StreamRecord.Step step
+                        ? Stream.of(step.request().id())
+                        : Stream.empty())
+                .collect(Collectors.toSet()));
     }
 
     /** Waits until no work is left, reads every key, and returns the violations of all promises. */

@@ -35,6 +35,9 @@ public final class SimulatorMain implements Callable<Integer> {
     @CommandLine.Option(names = "--leader-changes", description = "Adds elections while replay engines work.")
     private boolean hasLeaderChanges;
 
+    @CommandLine.Option(names = "--spilling", description = "Makes tracers and replay engines spill to disk.")
+    private boolean hasSpilling;
+
     @CommandLine.Option(names = "--replay", paramLabel = "SEED", description = "Prints the transcript of one seed.")
     private @Nullable Long replayedSeed;
 
@@ -62,6 +65,7 @@ public final class SimulatorMain implements Callable<Integer> {
     private RandomRun createRun(long seed, @Nullable Consumer<String> transcript) {
         var run = new RandomRun(seed, scale, hasReplays, transcript);
         run = hasCauses ? run.addConsequences() : run;
+        run = hasSpilling ? run.addSpilling() : run;
         return hasLeaderChanges ? run.addLeaderChanges() : run;
     }
 

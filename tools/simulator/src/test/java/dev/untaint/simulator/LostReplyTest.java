@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.lost.LostReplyList;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
@@ -49,6 +50,18 @@ class LostReplyTest {
 
         assertThat(repairAndListLostReplies()).containsExactly(new Row(USER, B, true));
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the fallback write")
+    void repairUndoesTheFallbackWriteOfACallThatCrashedOnAForgedValue() {
+        scenario.runCommand(FORGER, B, set(13));
+        crashInCall(USER, Program.createQuery(B, GET));
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+
+        scenario.runRepair(RepairKind.REMOVE, FORGER);
+
+        assertThat(scenario.readField(A)).as("the fallback write").isEqualTo(Value.ABSENT);
     }
 
     @Test

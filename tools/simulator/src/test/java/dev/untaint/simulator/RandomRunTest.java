@@ -15,6 +15,7 @@ class RandomRunTest {
     private static final int MEMBERSHIP_MIXED_SEED_COUNT = 50;
     private static final int CAUSE_SEED_COUNT = 30;
     private static final int LEADER_CHANGE_SEED_COUNT = 40;
+    private static final int SPILLING_SEED_COUNT = 12;
 
     @Test
     void ownerThatWasPausedPastItsLeaseExecutesNoEffect() {
@@ -76,6 +77,18 @@ class RandomRunTest {
         assertThat(RunResult.sumCoverage(results))
                 .extractingByKeys("recovery", "recovery of several engines", "run of an earlier coordinator")
                 .allSatisfy(count -> assertThat(count).isPositive());
+    }
+
+    @Test
+    void everyPromiseHoldsIfRepairsSpill() {
+        List<RunResult> results = SimulatorMain.runSeeds(
+                        0,
+                        SPILLING_SEED_COUNT,
+                        seed -> new RandomRun(seed, RandomRun.Scale.SMALL, seed % 4 != 0, null).addSpilling())
+                .toList();
+
+        assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
+        assertThat(RunResult.sumCoverage(results).get(RandomRun.SPILLED_EXTENT)).isGreaterThan(SPILLING_SEED_COUNT);
     }
 
     @Test

@@ -15,7 +15,6 @@ import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.RepairKind;
-import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
@@ -105,7 +104,7 @@ class RepeatedEffectsTest {
         scenario.runFor(100);
         long repairId = scenario.runRepair(RepairKind.REMOVE, SECOND);
         assertThat(scenario.waitForOutcome(newRun)).isEqualTo(Outcome.OK);
-        advanceClocks(Duration.ofHours(49));
+        scenario.advanceClocks(Duration.ofHours(49));
         scenario.runRepair(RepairKind.RESUBMIT, repairId);
         scenario.releaseHeldWork();
         scenario.runFor(DELAY_MILLIS);
@@ -134,18 +133,10 @@ class RepeatedEffectsTest {
         incidents.abortRun(program, FIRST);
         incidents.completeRun(program);
 
-        advanceClocks(Duration.ofHours(49));
+        scenario.advanceClocks(Duration.ofHours(49));
 
         assertThat(incidents.listExecutedPayloads()).containsExactly("99", "seat");
         assertThat(incidents.listWorklistPayloads()).containsExactly("80");
-    }
-
-    private void advanceClocks(Duration offset) {
-        Cluster cluster = scenario.getCluster();
-        Stream.of(cluster.getLogNodes(), cluster.getShardNodes())
-                .flatMap(List::stream)
-                .forEach(node -> node.getClock().setWallOffsetMillis(offset.toMillis()));
-        scenario.runFor(130_000);
     }
 
     @Test

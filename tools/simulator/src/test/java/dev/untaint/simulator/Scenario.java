@@ -26,11 +26,13 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Release;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Drives a scripted schedule on two shards in two log groups, without random faults. {@link #A} is on shard 0 in group
@@ -247,6 +249,14 @@ final class Scenario {
         events.runFor(durationMillis);
     }
 
+    /** Sets all wall clocks to {@code offset} after the simulated time, and runs until the periodic work has seen it. */
+    void advanceClocks(Duration offset) {
+        Stream.of(getCluster().getLogNodes(), getCluster().getShardNodes())
+                .flatMap(List::stream)
+                .forEach(node -> node.getClock().setWallOffsetMillis(offset.toMillis()));
+        runFor(130_000);
+    }
+
     <R extends StreamRecord> List<R> listDurableRecords(ServiceKey key, Class<R> type) {
         return getCluster().getDurableState().getRecords().stream()
                 .filter(durable -> durable.shard().equals(getShard(key).getInfo()))
@@ -268,7 +278,7 @@ final class Scenario {
     }
 
     void restoreAndAcceptLoss(GroupBackup backup) {
-        backup.restore();
+        simulation.loseLaterRecords(backup);
         runFor(20_000);
         backup.acceptLoss();
         waitUntilServing(A);

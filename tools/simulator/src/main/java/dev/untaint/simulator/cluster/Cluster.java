@@ -57,6 +57,7 @@ public final class Cluster {
     private final List<ShardNode> joinedNodes = new ArrayList<>();
     private final List<String> earlyGrants = new ArrayList<>();
     private long retentionMillis;
+    private long occupiedTracerBytes;
     private @Nullable Supplier<SpillFile> spillFiles;
 
     public Cluster(EventQueue events, ClusterOptions options, Function<SimulatedProcess, ServiceCode> serviceFactory) {
@@ -140,6 +141,8 @@ public final class Cluster {
     LogNodeContext createContext(int nodeId, SimulatedProcess process) {
         Environment environment = network.createEnvironment(nodeId, process);
         ClusterClock clock = new ClusterClock(nodeId, this::getStartedGroupCount, environment);
+        var tracerBudget = new MemoryBudget(TRACER_BUDGET_BYTES, spillFiles);
+        tracerBudget.createReservation().resize(occupiedTracerBytes);
         return new LogNodeContext(
                 nodeId,
                 this::getTopology,
@@ -148,7 +151,7 @@ public final class Cluster {
                 clock,
                 retentionMillis,
                 MAX_CLOSURE_SIZE,
-                new MemoryBudget(TRACER_BUDGET_BYTES, spillFiles),
+                tracerBudget,
                 TAIL_RECORD_COUNTS.get(Math.floorMod(events.getSeed(), TAIL_RECORD_COUNTS.size())),
                 new ShardAddresses(),
                 new CrashHistory());
@@ -178,6 +181,11 @@ public final class Cluster {
     /** Gives each log node a disk for spilling from its next start on. */
     public void setSpillFiles(Supplier<SpillFile> spillFiles) {
         this.spillFiles = spillFiles;
+    }
+
+    /** Occupies so much of the budget of each log node that starts later that its tracers and engines spill. */
+    public void occupyTracerMemory() {
+        occupiedTracerBytes = TRACER_BUDGET_BYTES / 4 * 3;
     }
 
     /** Includes the groups that have yet to join. */

@@ -12,6 +12,7 @@ public final class GroupBackup {
     private final int group;
     private final List<ReplicaSet.Entry> groupEntries;
     private final List<ReplicaSet.Entry> metadataEntries;
+    private final long lastRecordTimestamp;
 
     private GroupBackup(
             Cluster cluster, int group, List<ReplicaSet.Entry> groupEntries, List<ReplicaSet.Entry> metadataEntries) {
@@ -19,6 +20,10 @@ public final class GroupBackup {
         this.group = group;
         this.groupEntries = groupEntries;
         this.metadataEntries = metadataEntries;
+        List<DurableRecord> records = cluster.getDurableState().getRecords();
+        lastRecordTimestamp = groupEntries.isEmpty() || records.isEmpty()
+                ? -1
+                : records.getLast().timestamp();
     }
 
     public static GroupBackup create(Cluster cluster, int group) {
@@ -41,6 +46,11 @@ public final class GroupBackup {
         restoreNodes(cluster.getLogNodes().stream()
                 .filter(node -> NodeIds.getGroup(node.getNodeId()) == group)
                 .toList());
+    }
+
+    /** Returns whether {@code durable} is of this group, and was committed after this copy. */
+    public boolean lacksRecord(DurableRecord durable) {
+        return durable.shard().group() == group && durable.timestamp() > lastRecordTimestamp;
     }
 
     /** Restarts only {@code nodes}. The others must have crashed, or have applied nothing beyond this copy. */

@@ -16,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -121,6 +122,11 @@ public final class CallRegistry {
     List<ExecutedStep> listDurableSteps(Invocation invocation) {
         return List.copyOf(durableStepsByCall.getOrDefault(
                 new CallId(invocation.request().id(), invocation.callPath()), List.of()));
+    }
+
+    /** Lets the calls of a request run anew, instead of repeating their durable steps. */
+    public void forgetDurableSteps(Set<Long> requestIds) {
+        durableStepsByCall.keySet().removeIf(call -> requestIds.contains(call.requestId()));
     }
 
     public Program decodeProgram(byte[] handle) {
