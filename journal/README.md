@@ -152,6 +152,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Measurements up to release 0.2.0](measurements-to-0.2.md)
 - [Earlier measurements](earlier-measurements.md)
 - [Exact checks in place of three allowances](simulator-checks.md)
+- [Random runs with losses, expired closures and spilling](random-run-gaps.md)
 - [Checking that the money adds up](payout-sums.md)
 
 ## Other systems
