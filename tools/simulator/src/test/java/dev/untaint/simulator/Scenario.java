@@ -249,7 +249,7 @@ final class Scenario {
         events.runFor(durationMillis);
     }
 
-    /** Sets all wall clocks to {@code offset} after the simulated time, and runs until the periodic work has seen it. */
+    /** Sets all wall clocks to {@code offset} after the simulated time, and lets the periodic work run. */
     void advanceClocks(Duration offset) {
         Stream.of(getCluster().getLogNodes(), getCluster().getShardNodes())
                 .flatMap(List::stream)
