@@ -58,6 +58,6 @@ timing:
   baseline_seconds: 20
   lead_in_seconds: 5
   cooldown_seconds: 3
-  repair_timeout_seconds: 900
+  repair_timeout_seconds: 300
   summary_timeout_seconds: 120
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

@@ -8,6 +8,7 @@ import dev.untaint.config.ConfigJson;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.CertificateIssuer;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterLayout;
@@ -79,6 +80,27 @@ class CertificatesTest {
                 ClusterSpec.builder("script").service("s0", 1).build());
         files.issueCertificates(now);
         assertThat(tls.getCauseKeyFile()).content().endsWith("." + now.toEpochMilli() + "\n");
+    }
+
+    /** A cause without a secret key is valid if it precedes the start time. */
+    @Test
+    @ExpectedFailure(message = "the second cause key")
+    void causeKeyOfAnEmptiedDirectoryHasNoLaterStartTimeIfTlsWasTurnedOnLater() throws IOException {
+        ClusterDirectory files = ClusterDirectory.open(directory);
+        Instant tlsStart = Instant.now();
+        FileUtils.deleteDirectory(tls.getDirectory().toFile());
+        ConfigJson.write(
+                directory.resolve("spec.json"),
+                ClusterSpec.builder("script").service("s0", 1).build());
+        files.issueCertificates(tlsStart);
+        FileUtils.deleteDirectory(tls.getDirectory().toFile());
+        Instant renewal = tlsStart.plusSeconds(60);
+
+        files.issueCertificates(renewal);
+
+        assertThat(Files.readString(tls.getCauseKeyFile()))
+                .as("the second cause key")
+                .doesNotEndWith("." + renewal.toEpochMilli() + "\n");
     }
 
     @Test

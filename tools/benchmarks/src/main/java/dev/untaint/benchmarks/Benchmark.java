@@ -425,6 +425,10 @@ public final class Benchmark implements AutoCloseable {
             Thread.sleep(Duration.between(Instant.now(), endTime));
         } else {
             meter.measureBaseline(endTime);
+            List<String> omittedNodes = meter.listOmittedNodes();
+            if (!omittedNodes.isEmpty()) {
+                addViolations("eviction", List.of("the history may not be cold: no response for " + omittedNodes));
+            }
         }
         return System.nanoTime() - duration.toNanos();
     }

@@ -62,6 +62,14 @@ final class ColdCostMeter {
         repairStart = callAll(hosts::readUsage);
     }
 
+    /** Returns the names of the nodes that are left out, whose files may still be in the page cache. */
+    List<String> listOmittedNodes() {
+        return cluster.getLogNodes().stream()
+                .filter(node -> !nodes.contains(node))
+                .map(LogNodeConfig::name)
+                .toList();
+    }
+
     BenchmarkResult.ColdCost finish(long memberCount) {
         List<ProcessUsage> added = callAll(hosts::readUsage).entrySet().stream()
                 .map(end -> {

@@ -8,18 +8,21 @@ import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.RecoveryState;
 import dev.untaint.model.selector.Selector;
+import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.task.TaskItem;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
@@ -124,6 +127,20 @@ class ReplayFailoverTest {
         prepare.discard();
 
         assertReplayRepeatsOnly(logs);
+    }
+
+    @Test
+    @ExpectedFailure(message = "executions of group 0")
+    void otherGroupsRepeatNoExecutionIfAStreamMovesHalfway() {
+        startReplay(false);
+        waitForExecutions(3 * LINK_COUNT / 2);
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+
+        administrator.submitAfter(0, new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(1, 2)));
+        scenario.runFor(10_000);
+        administrator.submitAfter(0, administrator.createApply(1, Long.MAX_VALUE));
+
+        assertReplayRepeatsOnly(List.of(1, 2));
     }
 
     @Test
