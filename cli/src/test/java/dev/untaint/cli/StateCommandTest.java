@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 class StateCommandTest {
     private static final String ROW = "{\"key\":\"%s\",\"fields\":{\"a\":1}}\n";
@@ -188,6 +189,32 @@ class StateCommandTest {
                     .doesNotContain("To resume");
         }
         assertThat(runState("export", "s1").requireSuccess()).isEmpty();
+    }
+
+    @Test
+    void importIsNotResumedIfItReliesOnAnUndoneAttempt() throws Exception {
+        String row = "{\"key\":\"k\",\"fields\":{\"a\":1,\"b\":%d}}\n";
+        String error = importText("s1", row.formatted(1) + ROW.formatted("k".repeat(100_000)))
+                .requireFailure();
+        String id = error.substring(error.lastIndexOf(' ')).strip();
+        importText("s1", row.formatted(2), "--import-id", id).requireSuccess();
+        String firstRunId = JsonMapper.shared()
+                .readTree(runState("changes", "s1")
+                        .requireSuccess()
+                        .lines()
+                        .findFirst()
+                        .orElseThrow())
+                .path("request_id")
+                .asString();
+        cluster.repair(Selector.ofRequestIds(List.of(firstRunId)));
+
+        for (int value : List.of(2, 3)) {
+            assertThat(importText("s1", row.formatted(value), "--import-id", id).requireFailure())
+                    .contains("cannot be resumed");
+        }
+        importText("s1", "{\"key\":\"k\",\"fields\":{\"a\":2,\"b\":2}}", "--import-id", id)
+                .requireSuccess();
+        assertThat(runState("export", "s1").requireSuccess()).contains("{\"a\":2,\"b\":2}");
     }
 
     @Test

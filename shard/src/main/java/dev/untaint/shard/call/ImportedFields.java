@@ -41,8 +41,9 @@ final class ImportedFields {
         }
     }
 
-    /** Takes the outputs of the earlier commands, newest first. Returns whether an older one can still matter. */
+    /** Takes the outputs of the earlier commands, newest first. Returns whether it has omitted a field. */
     boolean omitUnchangedFields(byte[] output) {
+        int fieldCount = fieldsByNameDigest.size();
         for (ByteBuffer digests = ByteBuffer.wrap(output); digests.hasRemaining(); ) {
             long nameDigest = digests.getLong();
             long valueDigest = digests.getLong();
@@ -53,6 +54,11 @@ final class ImportedFields {
                 fieldsByNameDigest.remove(nameDigest);
             }
         }
+        return fieldsByNameDigest.size() < fieldCount;
+    }
+
+    /** Returns whether the output of an older command can still omit a field. */
+    boolean hasUndecidedFields() {
         return changedNameDigests.size() < fieldsByNameDigest.size();
     }
 

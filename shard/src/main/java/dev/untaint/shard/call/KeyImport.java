@@ -18,6 +18,8 @@ import dev.untaint.protocol.message.InspectionMessage.ImportOpened;
 import dev.untaint.protocol.message.InspectionMessage.KeysImported;
 import dev.untaint.protocol.message.InspectionMessage.OpenImport;
 import dev.untaint.shard.stream.ShardContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,9 @@ public final class KeyImport {
         private final String key;
         private final ImportedFields fields;
 
+        /** The runs before the last one that have set an omitted field, and that have yet to pass the admission. */
+        private final Queue<CallJournal.Entry> uncheckedRuns = new ArrayDeque<>(0);
+
         Command(int index) {
             this.index = index;
             key = request.keys().get(index).key();
@@ -62,13 +67,25 @@ public final class KeyImport {
                 if (run != null
                         && run.call().output() instanceof RecordedOutput(Outcome outcome, byte[] output)
                         && outcome == Outcome.OK) {
+                    if (fields.omitUnchangedFields(output) && lastRun != null) {
+                        uncheckedRuns.add(run);
+                    }
                     lastRun = lastRun == null ? run : lastRun;
-                    if (!fields.omitUnchangedFields(output)) {
+                    if (!fields.hasUndecidedFields()) {
                         break;
                     }
                 }
             }
             return lastRun;
+        }
+
+        /** Returns the next run on which this command relies, and that a repair up to {@code epoch} may have undone. */
+        CallJournal.@Nullable Entry pollUncheckedRun(int epoch) {
+            CallJournal.Entry run = uncheckedRuns.poll();
+            while (run != null && run.call().epoch() == epoch) {
+                run = uncheckedRuns.poll();
+            }
+            return run;
         }
 
         boolean hasFields() {

@@ -208,11 +208,16 @@ public final class Resumption {
 
     /** Continues an admitted call from {@code entry}. */
     void resume(Call call, Attempt attempt, CallJournal.Entry entry) {
-        if (call.execution instanceof KeyImport.Command command && command.hasFields()) {
-            // The admission has shown that no repair has undone the import's last run.
-            prepareNewRun(call, attempt);
-            parts.admission.retryStep(call);
-            return;
+        if (call.execution instanceof KeyImport.Command command) {
+            // The admission has shown that no repair has undone the run of entry. It checks the others in turn.
+            CallJournal.Entry uncheckedRun = command.pollUncheckedRun(parts.repair.getEpoch());
+            if (uncheckedRun != null || command.hasFields()) {
+                prepareNewRun(call, attempt);
+                if (uncheckedRun == null || adoptEntry(call, attempt, uncheckedRun)) {
+                    parts.admission.retryStep(call);
+                }
+                return;
+            }
         }
         StoredCall stored = entry.call();
         attempt.entry = null;
