@@ -213,6 +213,42 @@ class HeldWorklistTest {
         }
     }
 
+    @Test
+    void signedRowOfABackupReopensWhenItsEffectIsFoundNotExecuted() throws Exception {
+        Backups backups = Backups.open(directory.resolve("backup"));
+        String path;
+        try (TestCluster cluster = TestCluster.start(directory.resolve("original"), createService())) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("attacker", BLOCK, "k", true);
+            cluster.call("buyer", RESERVE, "k", "a");
+            cluster.call("buyer", RESERVE, "k", "b");
+            path = getWorklistPath(cluster.repair(RepairRequest.replay(Selector.ofPrincipal("attacker")))
+                    .getId());
+            List<String> ids = List.of(findRowId(admin, path, "held a"));
+            admin.post(path + "/sign-offs", Map.of("effect_ids", ids, "note", "Reserved by hand"));
+            backups.createBackup(cluster);
+        }
+        try (TestCluster cluster = Backups.startCluster(
+                backups.restoreFiles(null, directory.resolve("restored")),
+                new TestCluster.FixedApplication("test", List.of(createService())))) {
+            AdminClient admin = cluster.getAdminClient();
+            String removalPath = getWorklistPath(
+                    cluster.repair(Selector.ofPrincipal("buyer")).getId());
+            assertThat(listOpenRows(admin, path)).isEmpty();
+
+            signOffOutcome(admin, removalPath, "unknown a", false);
+            signOffOutcome(admin, removalPath, "unknown b", false);
+
+            assertThat(listOpenRows(admin, removalPath)).isEmpty();
+            assertThat(listOpenRows(admin, path)).containsExactly("held a");
+            long digest =
+                    admin.getList(path + "?open=true").getFirst().path("digest").asLong();
+            List<String> ids = List.of(findRowId(admin, path, "held a"));
+            admin.post(path + "/sign-offs", Map.of("effect_ids", ids, "reviewed_digest", digest, "note", "Cancelled"));
+            assertThat(listOpenRows(admin, path)).isEmpty();
+        }
+    }
+
     private static String getWorklistPath(String repairId) {
         return AdminClient.getRepairPath(repairId) + "/worklist";
     }

@@ -170,6 +170,18 @@ public final class Worklist {
         }
     }
 
+    /**
+     * Adds {@code event}, which an outcome has caused, if a later worklist has taken the row over. That worklist's
+     * signer knows only the effect's id, and not what a signer of this row has done by hand. It must follow all other
+     * events. A row with an outcome of its own needs none.
+     */
+    public void resolveSupersededRow(long effectId, RowEvent event) {
+        if (outcomes.findOutcome(effectId) == null
+                && versionsById.getOrDefault(effectId, RowVersion.INITIAL).state() == RowVersion.State.SUPERSEDED) {
+            addEvent(effectId, event);
+        }
+    }
+
     /** Like {@link #addEvent}, for a row of {@link MissingBookings}. */
     public void addBookingEvent(long requestId, RowEvent event) {
         changedBookingIds.add(requestId);

@@ -111,6 +111,9 @@ public final class WorklistBuilder {
     /** The events that may precede their rows in {@link #CHANGES_PART}. */
     private final List<EffectEvent> earlyEvents = new ArrayList<>();
 
+    /** The effects that were signed off as not executed, on any worklist. */
+    private final List<EffectEvent> cancellations = new ArrayList<>();
+
     private final List<ObjectNode> undoneRows = new ArrayList<>();
     private final Set<Long> releasedIds = new HashSet<>();
     private final Map<Long, Long> contentDigestsByAlias = new HashMap<>();
@@ -163,6 +166,7 @@ public final class WorklistBuilder {
         earlyEvents.stream()
                 .filter(early -> early.event.epoch() >= subject.epoch() && isListed(early.effectId))
                 .forEach(early -> worklist.addEvent(early.effectId, early.event));
+        cancellations.forEach(cancelled -> worklist.resolveSupersededRow(cancelled.effectId, cancelled.event));
         flagAmbiguousRows();
         allocation.close();
 
@@ -227,7 +231,7 @@ public final class WorklistBuilder {
         if (row.has(KEY_MEMBER)) {
             worklist.outcomes.setKey(WorklistSection.getEffectId(row), Json.getText(row, KEY_MEMBER));
         } else if (row.has(EXECUTED_MEMBER)) {
-            worklist.outcomes.setOutcome(
+            addOutcome(
                     WorklistSection.getEffectId(row),
                     row.path(EPOCH_MEMBER).asInt(),
                     row.path(EXECUTED_MEMBER).asBoolean());
@@ -250,6 +254,15 @@ public final class WorklistBuilder {
             }
         } else {
             addWithheldEmit(row);
+        }
+    }
+
+    private void addOutcome(long effectId, int epoch, boolean isExecuted) {
+        worklist.outcomes.setOutcome(effectId, epoch, isExecuted);
+        if (!isExecuted) {
+            var event = new RowEvent(epoch, true, RowEvent.Kind.RESOLVED, Json.formatConstant(EffectStatus.CANCELLED));
+            cancellations.add(new EffectEvent(effectId, event));
+            addBytes(0);
         }
     }
 
