@@ -1365,6 +1365,17 @@ paths:
         default: {$ref: '#/components/responses/Error'}
 
   /v1/placement/processes/{name}:
+    get:
+      tags: [Layout]
+      description: "A process's state, also if its removal is no longer in `removed_processes`. 404 if no process has had the name."
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/StateRequest'}}
+        default: {$ref: '#/components/responses/Error'}
     post:
       tags: [Layout]
       description: "Drains, activates or removes a process. 409 for a service's last active process, for a removed one, and for removing one that owns a shard or is in the cluster file."

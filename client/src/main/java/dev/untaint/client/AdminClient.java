@@ -299,6 +299,19 @@ public final class AdminClient implements AutoCloseable {
         return Json.MAPPER.treeToValue(get("/v1/placement"), Placement.class);
     }
 
+    /** Returns whether a process has or had {@code name}. {@link #getPlacement} has only the recently removed ones. */
+    public boolean isProcessNameUsed(String name) throws InterruptedException {
+        try {
+            get("/v1/placement/processes/" + UrlPaths.encodeSegment(name));
+            return true;
+        } catch (ApiException error) {
+            if (error.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
+                throw error;
+            }
+            return false;
+        }
+    }
+
     /** {@code state} is active, draining or removed. */
     public void setProcessState(String name, String state) throws InterruptedException {
         post("/v1/placement/processes/" + UrlPaths.encodeSegment(name), Map.of("state", state));

@@ -14,6 +14,7 @@ import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.server.replica.LogFormatter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -122,23 +123,22 @@ public final class ClusterGrowth implements AutoCloseable {
         Placement placement = admin.getPlacement();
         int firstGroup = layout.findLeastUsedGroup();
         NodeAllocator allocator = NodeAllocator.continueFile(file, basePort);
-        return writeNodes(
-                file,
-                IntStream.range(0, shardCount)
-                        .mapToObj(index -> new ShardInfo(
-                                firstId + index, service, index, (firstGroup + index) % layout.logGroups()))
-                        .<NodeConfig>map(shard -> allocator.createServiceNode(
-                                selectNodeName(shard, placement), shard, hosts.get(shard.index() % hosts.size())))
-                        .toList());
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (int index = 0; index < shardCount; index++) {
+            var shard = new ShardInfo(firstId + index, service, index, (firstGroup + index) % layout.logGroups());
+            nodes.add(allocator.createServiceNode(
+                    selectNodeName(shard, placement), shard, hosts.get(index % hosts.size())));
+        }
+        return writeNodes(file, nodes);
     }
 
     /** The coordinator refuses a node with the name of another process, even a removed one. */
-    private static String selectNodeName(ShardInfo shard, Placement placement) {
+    private String selectNodeName(ShardInfo shard, Placement placement) throws InterruptedException {
         Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         usedNames.addAll(placement.removedProcesses());
         placement.processes().forEach(process -> usedNames.add(process.name()));
         String name = shard.getName();
-        for (int attempt = 1; usedNames.contains(name); attempt++) {
+        for (int attempt = 1; usedNames.contains(name) || admin.isProcessNameUsed(name); attempt++) {
             name = shard.getName() + "-home" + (attempt == 1 ? "" : "-" + attempt);
         }
         return name;

@@ -97,6 +97,7 @@ class AddedNodesTest {
             admin.setProcessState(name, "removed");
         }
 
+        assertThat(admin.isProcessNameUsed("s0-1-home")).isTrue();
         assertThat(growth.writeShard("s0", null, HOST).name()).isEqualTo("s0-1-home-2");
         assertThat(growth.writeService("s1", 1, List.of(HOST), Map.of())
                         .getFirst()

@@ -217,6 +217,11 @@ public final class Coordinator implements ReplicatedStateMachine {
         return state.getPlacement().getTable().findMember(nodeId) != null;
     }
 
+    /** Returns null only if no process has had {@code name}. */
+    public Member.@Nullable State findMemberState(String name) {
+        return state.getPlacement().findMemberState(name);
+    }
+
     /** Returns why {@code member} cannot be saved, or an empty string. */
     public String findMemberConflict(Member member) {
         return state.getPlacement().findConflict(member);

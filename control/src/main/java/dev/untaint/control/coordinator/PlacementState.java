@@ -94,6 +94,15 @@ public final class PlacementState {
         };
     }
 
+    /** Returns null only if no process has had {@code name}, so it also knows the evicted ones. */
+    Member.@Nullable State findMemberState(String name) {
+        Member member = findMember(name);
+        if (member != null) {
+            return member.state();
+        }
+        return eviction.isEvicted(name) ? Member.State.REMOVED : null;
+    }
+
     /** Returns why {@code member} cannot be saved, or an empty string. */
     String findConflict(Member member) {
         Member named = findMember(member.name());

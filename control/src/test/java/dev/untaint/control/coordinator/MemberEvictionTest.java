@@ -48,6 +48,19 @@ class MemberEvictionTest {
     }
 
     @Test
+    void evictedNameStillHasItsState() {
+        joinProcess("permanent");
+        int nodeId = joinProcess("ledger-1");
+        removeProcess("ledger-1");
+
+        state.apply(new MetadataCommand.EvictMembers(List.of(nodeId)));
+
+        assertThat(state.getTable().findMember(nodeId)).isNull();
+        assertThat(state.findMemberState("ledger-1")).isEqualTo(Member.State.REMOVED);
+        assertThat(state.findMemberState("ledger-2")).isNull();
+    }
+
+    @Test
     void memberThatIsActiveOrAssignedIsNotEvicted() {
         int activeId = joinProcess("active");
         int ownerId = joinProcess("owner");

@@ -20,6 +20,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,7 +175,17 @@ public final class PlacementEndpoints {
             local.submit(new MetadataCommand.Barrier());
             Json.respond(context, readView().toJson());
         }));
+        routes.get("/v1/placement/processes/{name}", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getState));
         routes.post("/v1/placement/processes/{name}", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::setState));
+    }
+
+    private void getState(Context context) {
+        String name = context.pathParam("name");
+        local.submit(new MetadataCommand.Barrier());
+        Member.State state = local.readCoordinator(
+                        coordinator -> Optional.ofNullable(coordinator.findMemberState(name)))
+                .orElseThrow(() -> ApiException.createNotFound("no process has had the name " + name));
+        Json.respond(context, new StateRequest(Json.formatConstant(state)));
     }
 
     private void setState(Context context) {
