@@ -21,6 +21,7 @@ final class MemberMonitor {
 
     private static final long SUSPECT_MILLIS = 2_500;
     private static final long DOWN_MILLIS = 4_000;
+    private static final long START_MILLIS = 5_000;
     private static final long LOST_MILLIS = 15_000;
     /** With the standby's own timeout, this is as long as {@link #LOST_MILLIS}. */
     private static final long CUT_OFF_MILLIS = 12_000;
@@ -53,6 +54,9 @@ final class MemberMonitor {
     private long codeChangeCount;
     /** By shard id, the time since which the owner has served while its standby was disconnected. */
     private final Map<Integer, Long> cutOffMillisByShard = new HashMap<>();
+
+    /** By shard id, the time since which the owner has not served while its standby was disconnected. */
+    private final Map<Integer, Long> outageMillisByShard = new HashMap<>();
 
     private final long startMillis;
     private long massFailureUntilMillis = Long.MIN_VALUE;
@@ -118,13 +122,23 @@ final class MemberMonitor {
 
     /** Returns whether the standby has been disconnected from a working log group for long. Call it in each round. */
     boolean detectCutOffStandby(Assignment assignment) {
+        return detectLongDisconnection(assignment, true, cutOffMillisByShard);
+    }
+
+    /** Returns whether neither the owner nor the standby has had a log group for long. Call it in each round. */
+    boolean detectGroupOutage(Assignment assignment) {
+        return detectLongDisconnection(assignment, false, outageMillisByShard);
+    }
+
+    private boolean detectLongDisconnection(
+            Assignment assignment, boolean isOwnerServing, Map<Integer, Long> startMillisByShard) {
         if (!isDisconnected(assignment.standbyId(), assignment)
-                || !hasRole(assignment.ownerId(), assignment, ShardReport.Role.SERVING)) {
-            cutOffMillisByShard.remove(assignment.shardId());
+                || hasRole(assignment.ownerId(), assignment, ShardReport.Role.SERVING) != isOwnerServing) {
+            startMillisByShard.remove(assignment.shardId());
             return false;
         }
         long now = monotonicMillis.getAsLong();
-        return now - cutOffMillisByShard.computeIfAbsent(assignment.shardId(), _ -> now) >= CUT_OFF_MILLIS;
+        return now - startMillisByShard.computeIfAbsent(assignment.shardId(), _ -> now) >= CUT_OFF_MILLIS;
     }
 
     boolean isDisconnected(int nodeId, Assignment assignment) {
@@ -134,6 +148,12 @@ final class MemberMonitor {
     boolean hasRole(int nodeId, Assignment assignment, ShardReport.Role role) {
         ShardReport report = findShardReport(nodeId, assignment.shardId());
         return report != null && report.role() == role;
+    }
+
+    /** Returns whether the member waits at its start for longer than intact copies take to be current. */
+    boolean isStartBlocked(int nodeId) {
+        MemberReport report = findReport(nodeId);
+        return report != null && report.starting() && getLiveMillis(nodeId) >= START_MILLIS;
     }
 
     boolean isLate(int nodeId) {

@@ -274,6 +274,8 @@ final class PlacementControl {
                                         && report.findShard(assignment.shardId()) != null))) {
             List<Integer> shardIds = missing.stream()
                     .filter(assignment -> assignment.ownerId() != nodeId)
+                    // Starting processes that wait for each other could keep the whole service unready.
+                    .filter(assignment -> !report.starting() || !monitor.isStartBlocked(assignment.ownerId()))
                     .map(Assignment::shardId)
                     .toList();
             term.node.send(nodeId, new PlacementMessage.MissingStandbys(report.processId(), shardIds));

@@ -111,20 +111,19 @@ final class PlacementPlanner {
                 .orElse(assignment);
     }
 
-    /** Returns the assignments whose owner runs, and could not stop now, although it can get a standby. */
+    /**
+     * Returns the assignments whose owner could not stop now, although it can get a standby. A process that an omission
+     * makes ready stays so, so only a lasting outage of the owner or its log group omits one. Call it in each round.
+     */
     List<Assignment> listWithoutCurrentStandby() {
         return assignments.stream()
-                .filter(assignment ->
-                        monitor.findReport(assignment.ownerId()) != null && !hasCurrentStandby(assignment))
+                .filter(assignment -> !monitor.detectGroupOutage(assignment))
+                .filter(assignment -> members.containsKey(assignment.ownerId())
+                        && monitor.getHealth(assignment.ownerId()) != MemberMonitor.Health.LOST
+                        && !hasCurrentStandby(assignment))
                 .filter(assignment -> assignment.standbyId() != Member.NONE || !isAwaitingMembers(assignment.ownerId()))
-                .filter(assignment -> !isGroupDown(assignment))
                 .filter(assignment -> streamEligibleIds().anyMatch(nodeId -> nodeId != assignment.ownerId()))
                 .toList();
-    }
-
-    private boolean isGroupDown(Assignment assignment) {
-        return !monitor.hasRole(assignment.ownerId(), assignment, ShardReport.Role.SERVING)
-                && monitor.isDisconnected(assignment.standbyId(), assignment);
     }
 
     private boolean hasCurrentStandby(Assignment assignment) {

@@ -51,6 +51,8 @@ public sealed interface PlacementMessage extends Message {
     enum Readiness {
         READY,
         CATCHING_UP,
-        UNAVAILABLE
+        UNAVAILABLE,
+        /** The process runs, but its copy gets no responses of the log group for now. */
+        DISCONNECTED
     }
 }

@@ -153,7 +153,7 @@ final class HostedShard {
         takeoverRequestMillis = host.getMonotonicMillis();
         neededMillis = takeoverRequestMillis;
         if (getRole() == ShardReport.Role.DISCONNECTED) {
-            return PlacementMessage.Readiness.UNAVAILABLE;
+            return PlacementMessage.Readiness.DISCONNECTED;
         }
         return shard.prepareTakeover(health.getCutOffCallerCount())
                 ? PlacementMessage.Readiness.READY

@@ -13,13 +13,18 @@ final class StartupCheck {
     /** Without a list from the coordinator for this long, only the process's own copies count. */
     private static final long LIST_TIMEOUT_MILLIS = 8_000;
 
+    /** A longer gap between two updates is a pause of this process, and restarts that timeout. */
+    private static final long MAX_UPDATE_GAP_MILLIS = 1_000;
+
     private @Nullable List<Integer> missingShardIds;
     private long listMillis;
+    private long updateMillis;
     private boolean hasFollowedHome;
     private boolean passed;
 
     StartupCheck(long nowMillis) {
         listMillis = nowMillis;
+        updateMillis = nowMillis;
     }
 
     void onMissingStandbys(List<Integer> shardIds, long nowMillis) {
@@ -32,6 +37,10 @@ final class StartupCheck {
         if (passed) {
             return;
         }
+        if (nowMillis - updateMillis > MAX_UPDATE_GAP_MILLIS) {
+            listMillis = nowMillis;
+        }
+        updateMillis = nowMillis;
         hasFollowedHome |= home != null && home.shard.isStandby();
         // No peer has taken the home shard, so this is the start of the service, or of its only process.
         boolean isColdStart = home != null && !hasFollowedHome && home.shard.isServing();

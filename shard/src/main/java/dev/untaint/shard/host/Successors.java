@@ -44,8 +44,8 @@ final class Successors {
             return readiness == Readiness.READY && silentTickCount <= READY_TICKS;
         }
 
-        boolean hasRespondedWithin(int tickCount) {
-            return readiness != Readiness.UNAVAILABLE && silentTickCount <= tickCount;
+        boolean isFollowing() {
+            return readiness == Readiness.READY || readiness == Readiness.CATCHING_UP;
         }
     }
 
@@ -74,13 +74,14 @@ final class Successors {
             host.environment.network().send(nodeId, new PlacementMessage.PrepareTakeover(info.id()));
             successor.silentTickCount++;
             successor.lagTickCount = successor.isReady() ? 0 : successor.lagTickCount + 1;
-            hasResponsiveSuccessor |= successor.hasRespondedWithin(SILENCE_TICKS);
-            hasAvailableSuccessor |= successor.hasRespondedWithin(TIMEOUT_TICKS);
+            hasResponsiveSuccessor |= successor.isFollowing() && successor.silentTickCount <= SILENCE_TICKS;
+            hasAvailableSuccessor |=
+                    successor.readiness != Readiness.UNAVAILABLE && successor.silentTickCount <= TIMEOUT_TICKS;
             if (successor.isReady()) {
                 hasReadySuccessor = true;
                 lastReadyId = nodeId;
             }
-            if (successor.readiness != Readiness.UNAVAILABLE && successor.lagTickCount <= LAG_TICKS) {
+            if (successor.isFollowing() && successor.lagTickCount <= LAG_TICKS) {
                 break;
             }
         }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * highest. The {@link ReceiptKeeper} has made sure that the store holds a prefix of the stream.
  */
 public final class Recovery {
-    private static final long RESEND_MILLIS = 500;
+    private static final long MIN_RESEND_MILLIS = 500;
+    private static final long MAX_RESEND_MILLIS = 8_000;
     private static final long PARTIAL_BASE_POSITION = -1;
 
     /** The end position while the stream is a copy that still grows. */
@@ -39,6 +40,10 @@ public final class Recovery {
     /** While following: the store has reached the end position. */
     private boolean idle;
 
+    /** Twice the time that the previous page took, since each repeated fetch puts one more page on a slow link. */
+    private long resendTimeoutMillis = MIN_RESEND_MILLIS;
+
+    private long requestMillis;
     private long resendMillis;
     private StreamMessage.@Nullable Fetch fetch;
 
@@ -104,14 +109,16 @@ public final class Recovery {
 
     public void onTick(long nowMillis) {
         if (fetch != null && nowMillis >= resendMillis) {
-            resendMillis = nowMillis + RESEND_MILLIS;
+            resendMillis = nowMillis + resendTimeoutMillis;
             context.group.send(fetch);
         }
     }
 
     public void onFetched(StreamMessage.Fetched fetched) {
         StreamMessage.Fetch request = fetch;
+        long nowMillis = context.getMonotonicMillis();
         if (request == null || request.fetchId() != fetched.fetchId()) {
+            resendMillis = nowMillis + resendTimeoutMillis; // The requested page may be behind this duplicate.
             return;
         }
         boolean firstBasePage = fetched.page() instanceof StreamPage.Base && request.baseCursor() == null;
@@ -129,6 +136,7 @@ public final class Recovery {
         // A base page may restart the recovery, which sends the next fetch at once.
         fetch = null;
         pageCount++;
+        resendTimeoutMillis = Math.clamp(2 * (nowMillis - requestMillis), MIN_RESEND_MILLIS, MAX_RESEND_MILLIS);
         if (!(fetched.page() instanceof StreamPage.Records fetchedRecords)
                 || fetchedRecords.records().stream().anyMatch(record -> RecordView.isStepHeader(record[0]))) {
             session.storeWriter.markHasSteps();
@@ -202,6 +210,7 @@ public final class Recovery {
             requestPage(null);
         } else if (following) {
             idle = true;
+            resendTimeoutMillis = MIN_RESEND_MILLIS;
         } else {
             session.storeWriter.submit(this::readState, session.guard(session::onRecovered));
         }
@@ -214,7 +223,8 @@ public final class Recovery {
 
     private void requestPage(byte @Nullable [] baseCursor) {
         fetch = new StreamMessage.Fetch(context.createMessageId(), position, baseCursor, copyId);
-        resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
+        requestMillis = context.getMonotonicMillis();
+        resendMillis = requestMillis + resendTimeoutMillis;
         context.group.send(fetch);
     }
 }

@@ -45,6 +45,8 @@ public final class Standby {
 
     private long pollMillis = NEVER;
     private long responseMillis = NEVER;
+    /** A response can wait behind the pages that a slow link still carries. */
+    private long pageMillis = NEVER;
     /** The end of the stream at {@link #targetMillis}. */
     private long targetPosition;
 
@@ -88,7 +90,8 @@ public final class Standby {
 
     /** Returns whether the group has not responded for seconds, so that it could not offer the stream either. */
     private boolean isDisconnected() {
-        return !isConfirmed() && context.getMonotonicMillis() - startMillis >= RESPONSE_TIMEOUT_MILLIS;
+        return !isConfirmed()
+                && context.getMonotonicMillis() - Math.max(startMillis, pageMillis) >= RESPONSE_TIMEOUT_MILLIS;
     }
 
     /**
@@ -109,7 +112,9 @@ public final class Standby {
     }
 
     public void onTick(long nowMillis, Role role) {
-        recovery.onTick(nowMillis);
+        if (!awaitingResponse) {
+            recovery.onTick(nowMillis); // Otherwise the page may be ahead of that response, and is not requested again.
+        }
         boolean takingOver = nowMillis < takeoverEndMillis;
         StreamReceipt receipt = receipts.findReceipt();
         if (receipt == null
@@ -163,6 +168,7 @@ public final class Standby {
 
     public void onFetched(StreamMessage.Fetched fetched) {
         if (writerEpoch != 0 && fetched.writerEpoch() == writerEpoch) {
+            pageMillis = context.getMonotonicMillis();
             receipts.advancePosition(
                     switch (fetched.page()) {
                         case StreamPage.Records page -> page.lastPosition();

@@ -75,6 +75,28 @@ final class AvailabilityRun {
         });
     }
 
+    /**
+     * Each page of a stream takes {@code pageMillis} to reach {@code node}. Its sender's later messages wait behind
+     * it. Returns the action that ends the limit.
+     */
+    Runnable limitBandwidth(ShardNode node, long pageMillis) {
+        Map<Integer, Long> idleMillisBySender = new HashMap<>();
+        return cluster.getNetwork().addFilter(envelope -> {
+            if (envelope.receiver() != node.getNodeId() || !(envelope.message() instanceof StreamMessage.FromGroup)) {
+                return envelope;
+            }
+            long now = cluster.getEvents().getMillis();
+            long arrivalMillis = Math.max(now, idleMillisBySender.getOrDefault(envelope.sender(), now))
+                    + (envelope.message() instanceof StreamMessage.Fetched ? pageMillis : 0);
+            idleMillisBySender.put(envelope.sender(), arrivalMillis);
+            cluster.getEvents()
+                    .schedule(
+                            1_000 * (arrivalMillis - now),
+                            () -> cluster.getNetwork().inject(envelope));
+            return null;
+        });
+    }
+
     ShardInfo getShard(ServiceKey key) {
         return scenario.getShard(key).getInfo();
     }

@@ -9,6 +9,7 @@ import dev.untaint.control.health.HealthFinding;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.placement.ShardReport;
 import dev.untaint.protocol.message.PlacementMessage;
+import dev.untaint.protocol.message.Routed;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.cluster.ShardNode;
@@ -16,10 +17,13 @@ import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A healthy copy serves whenever the owner cannot, and a graceful stop fails nothing. */
@@ -80,6 +84,114 @@ class StandbyTest {
 
         run.assertNoFailure();
         assertThat(startupMillis).isLessThan(recovery == SimulatedStore.Recovery.INTACT ? 3_000 : 105_000);
+    }
+
+    enum ShortFault {
+        OWNER_PAUSE,
+        OWNER_RESTART,
+        GROUP_OUTAGE
+    }
+
+    @ParameterizedTest
+    @EnumSource(ShortFault.class)
+    void copyingProcessStaysUnreadyAcrossAShortFault(ShortFault fault) {
+        var run = new AvailabilityRun(1, 2);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+        ShardNode standby = run.getStandby(key);
+        run.stopGracefully(standby);
+        run.scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.Fetch
+                && envelope.sender() == standby.getNodeId()
+                && envelope.toSentMessage() instanceof Routed routed
+                && routed.senderId() == run.getShard(key).id());
+        standby.restart(SimulatedStore.Recovery.WIPED);
+        run.sendCommands(4_000);
+
+        switch (fault) {
+            case OWNER_PAUSE -> {
+                owner.getProcess().pause();
+                run.sendCommands(4_000);
+                owner.getProcess().resume();
+            }
+            case OWNER_RESTART -> {
+                owner.getProcess().crash();
+                run.sendCommands(1_000);
+                owner.restart(SimulatedStore.Recovery.INTACT);
+            }
+            case GROUP_OUTAGE -> {
+                Runnable removeFilter = run.cluster
+                        .getNetwork()
+                        .addFilter(envelope -> envelope.message() instanceof StreamMessage ? null : envelope);
+                run.sendCommands(6_000);
+                removeFilter.run();
+            }
+        }
+        run.sendCommands(8_000);
+
+        assertThat(run.getRole(standby, key)).isEqualTo(ShardReport.Role.CATCHING_UP);
+        assertThat(standby.getNewestInstance().host().findReadinessError()).isPresent();
+    }
+
+    /** Each takes its shard over from a process that ends, and then copies the other's. */
+    @Test
+    void startingProcessesDoNotWaitForEachOther() {
+        var run = new AvailabilityRun(1, 3);
+        List<ShardNode> nodes = run.nodes.subList(1, 3);
+        ShardNode first = run.nodes.getFirst();
+        nodes.forEach(run::stopGracefully);
+        run.scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.Fetch
+                && envelope.toSentMessage() instanceof Routed routed
+                && routed.senderId() != envelope.sender());
+        nodes.forEach(node -> node.restart(SimulatedStore.Recovery.WIPED));
+        run.sendCommands(3_000);
+        first.getProcess().crash();
+        run.sendCommands(25_000);
+
+        assertThat(nodes)
+                .anyMatch(node ->
+                        node.getNewestInstance().host().findReadinessError().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {700, 1_700, 2_400})
+    void standbyOnASlowLinkRequestsEachPageOnce(long pageMillis) {
+        var run = new AvailabilityRun(1, 2);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode standby = run.getStandby(key);
+        int leaderId = run.getLeaderId(key);
+        run.limitBandwidth(standby, pageMillis);
+        List<Long> fetchIds = new ArrayList<>();
+        run.cluster.getNetwork().addFilter(envelope -> {
+            if (envelope.sender() == standby.getNodeId() && envelope.message() instanceof StreamMessage.Fetch fetch) {
+                fetchIds.add(fetch.fetchId());
+            }
+            return envelope;
+        });
+
+        for (int second = 0; second < 20; second++) {
+            run.sendCommands(1_000);
+            assertThat(run.getRole(standby, key)).isNotEqualTo(ShardReport.Role.DISCONNECTED);
+        }
+
+        assertThat(fetchIds).hasSizeGreaterThan(4).doesNotHaveDuplicates();
+        assertThat(run.getLeaderId(key)).isEqualTo(leaderId);
+    }
+
+    @Test
+    void stopWaitsForAStandbyThatIsDisconnected() {
+        var run = new AvailabilityRun(1, 2);
+        ShardNode owner = run.getOwner(run.keys.getFirst());
+        int standbyId = run.getStandby(run.keys.getFirst()).getNodeId();
+        Scenario.Hold responses = run.scenario.holdMessages(envelope -> envelope.receiver() == standbyId
+                && (envelope.message() instanceof StreamMessage.Followed
+                        || envelope.message() instanceof StreamMessage.Fetched));
+        run.sendCommands(4_000);
+        run.cluster.getEvents().schedule(15_000_000, responses::release);
+
+        run.stopGracefully(owner);
+        run.sendCommands(12_000);
+
+        run.assertNoFailure();
     }
 
     @Test
