@@ -19,6 +19,8 @@ For lost honest requests, the loss test also has keys whose requests lose nothin
 | Closures that expire, with restarts and wiped disks | 150 | 0 | 3 |
 | `--all-repairs --spilling`, from seed 93000000 | 200, with 7,807 extents | 0 | 12 |
 
+Planted errors were caught: an inverted match of expired work by 3 of 3 expiry seeds, and a spill file that zeroes its earlier extents by 7 of 12 spilling seeds.
+
 The first loss runs failed in the harness, which demands that a call that runs again repeats its durable steps. A request that has lost a record may run anew, so `Simulation.loseLaterRecords` drops that demand for those requests only.
 
 ## Loosened checks
