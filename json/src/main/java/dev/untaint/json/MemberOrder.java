@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import tools.jackson.core.JsonParser;
 
@@ -22,7 +22,7 @@ final class MemberOrder {
 
     /** {@code members} has the JSON of each member of {@code value}, with its prefix. Returns them in order. */
     static List<String> orderMembers(
-            SortedMap<String, String> members, Object value, StoredClass storedClass, Source source) {
+            NavigableMap<String, String> members, Object value, StoredClass storedClass, Source source) {
         Map<String, String> stored = parseMembers(source.storedJson().toString());
         Map<String, String> decoded = parseMembers(Objects.requireNonNull(source.knownJson()));
         SequencedSet<String> names = new LinkedHashSet<>();
