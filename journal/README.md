@@ -143,7 +143,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [The baseline](baseline.md)
 - [Benchmarking the five-hour incident](incident-benchmark.md)
 - [Laying out 1,000 processes in three zones](incident-layout.md)
-- [The five-hour incident at full size](full-size.md)
+- [The five-hour incident at full size](full-size.md), and [again, with reconcilers](full-size-with-reconcilers.md)
 - [Comparisons with 4a12fc92 on an idle machine](comparisons-with-0.2.md)
 - [Comparisons with 0.3.0](comparisons-with-0.3.md)
 - [Measuring where the time goes, and cold runs](breakdown.md)

@@ -1,5 +1,7 @@
 # The five-hour incident at full size
 
+[Later runs](full-size-with-reconcilers.md) have the current figures.
+
 | run on [223 machines](#the-cluster), at 45,000 requests/s | goal | took | its limit | verdict |
 |---|---|---|---|---|
 | [the first removal](#the-first-removal) | 2.5 s | 34.5 s | 3.6 s | verified |

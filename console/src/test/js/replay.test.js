@@ -291,15 +291,18 @@ describe("a replay in the console", () => {
     await tab.clickButton("Go back");
   });
 
-  it("says which kept requests are corrected", { todo: "expected to fail: a known issue" }, async () => {
+  // This test and the next are expected failures, for known issues. Each fails once its inner assertion holds.
+  it("says which kept requests are corrected", async () => {
     await openFragment("/repairs/1/export");
     const row = tab.page.getByRole("row", { name: /^Replayed requests/ });
-    assert.match(await tab.downloadFile(row.getByRole("button", { name: "Export CSV" })), /"corrected"/);
+    const csv = await tab.downloadFile(row.getByRole("button", { name: "Export CSV" }));
+    assert.match(csv, /"response_changed"/);
+    assert.throws(() => assert.match(csv, /"corrected"/), assert.AssertionError);
   });
 
-  it("names the id under which a released child runs", { todo: "expected to fail: a known issue" }, async () => {
+  it("names the id under which a released child runs", async () => {
     const [row] = (await cluster.callAdmin("/repairs/1/worklist?status=held_child&limit=1")).items;
-    assert.ok("released_request_id" in row, "the id of the release");
+    assert.throws(() => assert.ok("released_request_id" in row), assert.AssertionError);
   });
 
   it("exports the external calls and the orphans", async () => {
