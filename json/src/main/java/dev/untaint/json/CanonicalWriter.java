@@ -12,13 +12,13 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
@@ -190,7 +190,7 @@ final class CanonicalWriter {
         }
         Source source = sources.isEmpty() ? null : sources.get(value);
         Map<String, String> unknownMembers = source == null ? Map.of() : source.unknownMembers();
-        SortedMap<String, String> members = changes == null && unknownMembers.isEmpty() ? null : new TreeMap<>();
+        NavigableMap<String, String> members = changes == null && unknownMembers.isEmpty() ? null : new TreeMap<>();
         int start = output.length();
         appendMembers(value, storedClass, members);
         if (source != null && changes != null && !unknownMembers.isEmpty()) {
