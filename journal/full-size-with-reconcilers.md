@@ -1,6 +1,7 @@
 # The incident at full size, with reconcilers
 
-This entry is model-written. It answers [questions 4 to 7](full-size.md#the-questions-for-many-machines), on [the same layout](full-size.md#the-cluster) of 223 machines. **Each row is one run**, from evicted page caches, at 45,000 requests/s.
+This entry is model-written. It answers [questions 4 to 7](full-size.md#the-questions-for-many-machines), on [the same layout](full-size.md#the-cluster) of 223 machines.
+**Each row is one run**, from evicted page caches, at 45,000 requests/s.
 
 | run | code | before | goal | seconds | its limit | throughput ratio; worst second | longest hold | verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -95,4 +96,4 @@ In both runs some thousands of requests got no response 30 s after the cut. That
 
 ## A start without a ramp
 
-Both runs with a lost zone went from 0 to 45,000 requests/s in one second, on new JVMs. Neither collapsed. About 83,000 requests got 429, or under two seconds' worth, and the responses had caught up with the offered rate after 11 s.
+Both runs with a lost zone went from 0 to 45,000 requests/s in one second, on new JVMs. Neither collapsed. About 83,000 requests got 429, or under two seconds' worth, and from about 6 s on the cluster served the offered rate.
