@@ -16,7 +16,6 @@ import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
 import dev.untaint.client.AdminClient;
-import dev.untaint.client.ApiException;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
 import dev.untaint.launcher.ClusterSpec;
@@ -208,13 +207,19 @@ class MissedBookingTest {
             String revertId = runRepair(cluster, RepairRequest.revert(removalId));
 
             assertThat(listOpenRows(cluster, revertId)).containsExactly("missing_consequence book 99");
+
+            assertThat(consumeMessage(cluster, token)).isEqualTo(200);
+
+            assertThat(listOpenRows(cluster, revertId))
+                    .as("the rows after a redelivery")
+                    .isEmpty();
         }
     }
 
     @Test
     void replayListsAnUndoneConsequenceOfAnUnchangedEffectUntilItIsRestored() throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
-            String replayId = moveEmitToAnotherRequest(cluster);
+            String replayId = moveEmitToAnotherRequest(cluster, "ada", "attacker");
             assertThat(listOpenRows(cluster, replayId)).containsExactly("missing_consequence book 99");
 
             String revertId = runRepair(cluster, RepairRequest.revert(replayId));
@@ -242,38 +247,50 @@ class MissedBookingTest {
         }
     }
 
+    /** The cases share a cluster, so that they wait for one expiry. */
     @Test
-    void rowOfAnUndoneConsequenceOutlastsItsCommand() throws Exception {
+    void rowsOfMissingConsequencesOutlastTheirCommands() throws Exception {
         ClusterSpec.Builder spec =
                 ClusterSpec.builder("test").service("bank", 1).settings(Map.of("retention_seconds", 15));
         try (TestCluster cluster = TestCluster.start(
                 directory, new TestCluster.FixedApplication("test", List.of(createService())), spec)) {
-            String replayId = moveEmitToAnotherRequest(cluster);
-            AdminClient admin = cluster.getAdminClient();
-            String requestId = admin.getList(AdminClient.getRepairPath(replayId) + "/worklist")
-                    .getFirst()
-                    .path("request_id")
-                    .asString();
+            forgeRate(cluster, "ada", PUBLISH);
+            String token = tokens.take();
+            String removalId = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("attacker")));
+            assertThat(consumeMessage(cluster, token)).isEqualTo(409);
+            String redeliveredId = runRepair(cluster, RepairRequest.revert(removalId));
+            assertThat(consumeMessage(cluster, token)).isEqualTo(200);
+
+            String reopenedId = moveEmitToAnotherRequest(cluster, "bob", "accomplice");
+            signOffFirstRow(cluster, reopenedId);
+            runRepair(cluster, RepairRequest.revert(reopenedId));
+
+            String undoneId = moveEmitToAnotherRequest(cluster, "eve", "intruder");
 
             await().atMost(Duration.ofMinutes(1))
-                    .untilAsserted(() -> assertThatThrownBy(() -> admin.get("/v1/requests/" + requestId))
-                            .isInstanceOf(ApiException.class));
+                    .until(() -> cluster.getAdminClient().getList("/v1/history").stream()
+                            .noneMatch(line -> line.path("type").asString().equals("step")));
 
+            List<String> openRow = List.of("missing_consequence book 99");
             await().during(Duration.ofSeconds(3))
                     .atMost(Duration.ofSeconds(30))
-                    .untilAsserted(() ->
-                            assertThat(listOpenRows(cluster, replayId)).containsExactly("missing_consequence book 99"));
+                    .untilAsserted(() -> assertThat(List.of(
+                                    listOpenRows(cluster, redeliveredId),
+                                    listOpenRows(cluster, reopenedId),
+                                    listOpenRows(cluster, undoneId)))
+                            .as("the open rows of a redelivered, a signed and restored, and an undone command")
+                            .containsExactly(List.of(), openRow, openRow));
         }
     }
 
-    /** Returns the id of a replay in which the scheduler's request makes the emit that the attacker's had made. */
-    private String moveEmitToAnotherRequest(TestCluster cluster) throws Exception {
-        cluster.call("admin", SET_RATE, "ada", 99L);
-        cluster.call("attacker", PUBLISH, "ada", null);
+    /** Returns the id of a replay in which the scheduler's request makes the emit that {@code forger}'s had made. */
+    private String moveEmitToAnotherRequest(TestCluster cluster, String key, String forger) throws Exception {
+        cluster.call("admin", SET_RATE, key, 99L);
+        cluster.call(forger, PUBLISH, key, null);
         consumeMessage(cluster, tokens.take());
-        cluster.call("attacker", SET_RATE, "ada", 0L);
-        cluster.call("scheduler", PUBLISH, "ada", null);
-        return runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("attacker")));
+        cluster.call(forger, SET_RATE, key, 0L);
+        cluster.call("scheduler", PUBLISH, key, null);
+        return runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal(forger)));
     }
 
     /** Returns the id of the removal that has undone the child. Its sender has seen a forged mode. */

@@ -75,13 +75,14 @@ final class HistoryExpiry {
         History history = term.state.getHistory();
         Topology topology = term.state.getLayout().getTopology();
         List<Closure> closures = term.state.getSavedClosures();
+        RetainedWorklists retained = term.state.getWorklists();
         long fromOffset = retainedOffset;
         Runnable onRetained = () -> {
             isRetaining = false;
             retainedOffset = toOffset;
         };
         term.submitRead(
-                () -> RetainedWorklists.collectRecords(history, topology, closures, epoch, fromOffset, toOffset),
+                () -> retained.collectRecords(history, topology, closures, epoch, fromOffset, toOffset),
                 added -> {
                     if (added.equals(RetainedWorklists.EMPTY)) {
                         onRetained.run();

@@ -48,6 +48,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     private final TracerWarmUp warmUp;
     private final TimelineRecorder timelines;
     private final CutParticipant cuts;
+    private long leaderTerm;
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
     private volatile long lastAppendMillis;
@@ -127,6 +128,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     @Override
     public void onLeadershipGained(long term) {
         onLeadershipLost();
+        leaderTerm = term;
         cuts.onLeadershipGained(term);
         guard = new LossGuard(node, state.getLineage(), log, term, new GuardedRole());
         guard.start();
@@ -224,6 +226,11 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
 
     public boolean isLeader() {
         return leader != null;
+    }
+
+    /** Returns the last term in which this replica has led, or 0. */
+    public long getLeaderTerm() {
+        return leaderTerm;
     }
 
     /** Returns whether this replica leads, and no run, repair, resubmission or layout transfer is in progress. */

@@ -17,6 +17,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -90,16 +92,10 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     }
 
     /** Returns what must be added to this before the offsets of a range expire. It reads the history. */
-    static RetainedWorklists collectRecords(
+    RetainedWorklists collectRecords(
             History history, Topology topology, List<Closure> closures, int lastEpoch, long fromOffset, long toOffset) {
         Collector collector = new Collector(0);
         Set<Long> closedRequestIds = new HashSet<>();
-        new MissingConsequences(history, topology, closures, lastEpoch)
-                .visitExpiring(fromOffset, toOffset, (stored, undone) -> {
-                    byte[] record = StreamRecord.CODEC.encode(undone);
-                    collector.add(new Entry(
-                            stored.offset(), undone.epoch(), lastEpoch, stored.shardId(), record, 0, 0, List.of()));
-                });
         new MissingBookings(history, topology, closures).visitRows(fromOffset, toOffset, row -> {
             if (row.events().isEmpty()) {
                 int epoch = row.failure().epoch();
@@ -131,7 +127,40 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
                 return true;
             });
         }
+        var records = new ConsequenceRecords(topology, List.of(this, collector.finish()));
+        new MissingConsequences(history, topology, closures)
+                .visitExpiring(fromOffset, toOffset, records, (stored, expired) -> {
+                    byte[] record = StreamRecord.CODEC.encode(expired);
+                    collector.add(new Entry(
+                            stored.offset(), expired.epoch(), lastEpoch, stored.shardId(), record, 0, 0, List.of()));
+                });
         return collector.finish();
+    }
+
+    /** Passes on each retained record of {@code type} with its shard id, and decodes no other. */
+    public <T extends StreamRecord> void forEachRecord(Class<T> type, ObjIntConsumer<T> action) {
+        int tag = type.getAnnotation(Tag.class).value();
+        for (Entry entry : entries) {
+            if (entry.record[0] == tag) {
+                action.accept(type.cast(entry.decodeRecord()), entry.shardId);
+            }
+        }
+    }
+
+    private record ConsequenceRecords(Topology topology, List<RetainedWorklists> parts)
+            implements MissingConsequences.Records {
+        @Override
+        public void forEachRefusal(Consumer<MissingConsequences.Message> action) {
+            parts.forEach(part -> part.forEachRecord(
+                    StreamRecord.ConsequenceRefused.class,
+                    (refused, shardId) -> action.accept(MissingConsequences.Message.convertRecord(
+                            topology.getShard(shardId).service(), refused))));
+        }
+
+        @Override
+        public void forEachExpired(ObjIntConsumer<StreamRecord.ConsequenceExpired> action) {
+            parts.forEach(part -> part.forEachRecord(StreamRecord.ConsequenceExpired.class, action));
+        }
     }
 
     private static boolean isNeeded(StreamRecord record) {
@@ -185,7 +214,7 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
 
         private static final Set<Integer> CONSEQUENCE_TAGS = Set.of(
                 StreamRecord.ConsequenceRefused.class.getAnnotation(Tag.class).value(),
-                StreamRecord.ConsequenceUndone.class.getAnnotation(Tag.class).value());
+                StreamRecord.ConsequenceExpired.class.getAnnotation(Tag.class).value());
 
         private final PriorityQueue<Entry> entries = new PriorityQueue<>(
                 Comparator.comparing((Entry entry) -> !CONSEQUENCE_TAGS.contains((int) entry.record[0]))

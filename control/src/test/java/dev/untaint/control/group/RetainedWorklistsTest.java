@@ -108,7 +108,8 @@ class RetainedWorklistsTest {
     }
 
     private static RetainedWorklists collectAll(History history, int lastEpoch) {
-        return RetainedWorklists.collectRecords(history, TOPOLOGY, List.of(), lastEpoch, 0, history.getEndOffset());
+        return RetainedWorklists.EMPTY.collectRecords(
+                history, TOPOLOGY, List.of(), lastEpoch, 0, history.getEndOffset());
     }
 
     private static StreamRecord.Step createStep(long timeMillis) {

@@ -463,10 +463,24 @@ public sealed interface StreamRecord {
     record ConsequenceRefused(int epoch, long effectId, String key, String handler, byte[] input)
             implements MissedCommand {}
 
-    /** Only in a group's retained records: an expired consequence that is undone since {@code epoch}. */
-    @Tag(125)
-    record ConsequenceUndone(int epoch, long effectId, long requestId, String key, String handler, byte[] input)
+    /**
+     * Only in a group's retained records: an expired consequence that ran in {@code epoch}.
+     *
+     * @param causes those of the closures that have its request, in epoch order
+     */
+    @Tag(126)
+    record ConsequenceExpired(
+            int epoch,
+            long effectId,
+            long requestId,
+            String key,
+            String handler,
+            byte[] input,
+            List<ClosureCause> causes)
             implements MissedCommand {}
+
+    /** The cause that the closure of {@code epoch} has for a request. */
+    record ClosureCause(int epoch, long cause) {}
 
     record FieldChange(String field, Value before, Value after) {}
 }

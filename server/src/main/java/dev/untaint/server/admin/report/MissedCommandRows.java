@@ -18,10 +18,11 @@ import dev.untaint.server.admin.routing.AdminServices;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A group's worklist rows for the commands that have not made their booking. */
-record MissedCommandRows(AdminServices services, RecordSource records) {
+record MissedCommandRows(AdminServices services, RecordSource records, ConsequenceWatcher watcher) {
     /** Visits the records of the repairs in a range of epochs, also those that have expired. */
     interface RecordSource {
         void forEachRecord(int firstEpoch, int lastEpoch, BiConsumer<ShardInfo, StreamRecord> action);
@@ -61,43 +62,43 @@ record MissedCommandRows(AdminServices services, RecordSource records) {
 
     /** Passes on the consequences that are missing after the repair of {@code epoch}. */
     void forEachConsequence(int epoch, int lastEpoch, Consumer<ObjectNode> sink) {
-        List<Closure> closures = listClosures(lastEpoch);
-        new MissingConsequences(
-                        services.local().readGroup(LogGroup::getHistory), services.getTopology(), closures, epoch)
-                .visitAll(action -> forEachRecordedLoss(epoch, lastEpoch, action), (message, isRestored) -> {
-                    ObjectNode row = createRow(
-                                    Ids.formatEffectId(message.deriveRowId()),
-                                    message.service(),
-                                    message.key(),
-                                    message.handler(),
-                                    message.input())
-                            .put("request_id", Json.formatRequestId(message.requestId()))
-                            .put("status", Worklist.MISSING_CONSEQUENCE_STATUS)
-                            .put(ConsequenceJoin.CAUSE_MEMBER, Ids.formatEffectId(message.effectId()));
-                    sink.accept(isRestored ? row.put(ConsequenceJoin.RESTORED_MEMBER, true) : row);
-                });
+        var consequences = new MissingConsequences(
+                services.local().readGroup(LogGroup::getHistory), services.getTopology(), listClosures(lastEpoch));
+        consequences.visitAll(epoch, createConsequenceRecords(lastEpoch), (message, isRestored) -> {
+            if (!isRestored) {
+                watcher.watchRow(message.deriveRowId(), consequences.getEndOffset());
+            }
+            ObjectNode row = createRow(
+                            Ids.formatEffectId(message.deriveRowId()),
+                            message.service(),
+                            message.key(),
+                            message.handler(),
+                            message.input())
+                    .put("request_id", Json.formatRequestId(message.requestId()))
+                    .put("status", Worklist.MISSING_CONSEQUENCE_STATUS)
+                    .put(ConsequenceJoin.CAUSE_MEMBER, Ids.formatEffectId(message.effectId()));
+            sink.accept(isRestored ? row.put(ConsequenceJoin.RESTORED_MEMBER, true) : row);
+        });
     }
 
-    private void forEachRecordedLoss(int epoch, int lastEpoch, Consumer<MissingConsequences.Message> action) {
-        records.forEachRecord(1, lastEpoch, (shard, record) -> {
-            if (record instanceof StreamRecord.ConsequenceRefused refused) {
-                action.accept(new MissingConsequences.Message(
-                        refused.effectId(),
-                        Ids.NONE,
-                        shard.service(),
-                        refused.key(),
-                        refused.handler(),
-                        refused.input()));
-            } else if (record instanceof StreamRecord.ConsequenceUndone undone && undone.epoch() <= epoch) {
-                action.accept(new MissingConsequences.Message(
-                        undone.effectId(),
-                        undone.requestId(),
-                        shard.service(),
-                        undone.key(),
-                        undone.handler(),
-                        undone.input()));
+    private MissingConsequences.Records createConsequenceRecords(int lastEpoch) {
+        return new MissingConsequences.Records() {
+            @Override
+            public void forEachRefusal(Consumer<MissingConsequences.Message> action) {
+                records.forEachRecord(1, lastEpoch, (shard, record) -> {
+                    if (record instanceof StreamRecord.ConsequenceRefused refused) {
+                        action.accept(MissingConsequences.Message.convertRecord(shard.service(), refused));
+                    }
+                });
             }
-        });
+
+            @Override
+            public void forEachExpired(ObjIntConsumer<StreamRecord.ConsequenceExpired> action) {
+                services.local()
+                        .readGroup(LogGroup::getRetainedWorklists)
+                        .forEachRecord(StreamRecord.ConsequenceExpired.class, action);
+            }
+        };
     }
 
     private static ObjectNode createRow(String id, String service, String key, String handler, byte[] input) {

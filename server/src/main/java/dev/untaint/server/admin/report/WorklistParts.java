@@ -50,6 +50,7 @@ final class WorklistParts {
     private final AdminServices services;
     private final HeldChildRows heldChildren;
     private final MissedCommandRows missedCommands;
+    private final ConsequenceWatcher consequenceWatcher = new ConsequenceWatcher();
 
     WorklistParts(AdminServices services) {
         this.services = services;
@@ -57,7 +58,8 @@ final class WorklistParts {
         missedCommands = new MissedCommandRows(
                 services,
                 (firstEpoch, lastEpoch, action) ->
-                        forEachRecord(firstEpoch, lastEpoch, (shard, record, _) -> action.accept(shard, record)));
+                        forEachRecord(firstEpoch, lastEpoch, (shard, record, _) -> action.accept(shard, record)),
+                consequenceWatcher);
     }
 
     void register(RoutesConfig routes) {
@@ -135,6 +137,9 @@ final class WorklistParts {
         }
         List<Object> parts = new ArrayList<>(heldChildren.listCounts());
         parts.add(lastOffset);
+        // The watcher knows only the rows that this node has listed.
+        parts.add(services.local().readGroup(LogGroup::getLeaderTerm));
+        parts.add(consequenceWatcher.updateVersion(history, services.getTopology()));
         parts.add(services.local().readGroup(LogGroup::getLossMillis));
         return parts.toString();
     }
