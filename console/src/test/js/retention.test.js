@@ -32,6 +32,7 @@ it("offers a plan without requests if the selection starts at the retention", as
   assert.deepEqual([kind, decision], ["effect", "stop"]);
   await tab.clickLink("Continue to apply");
   await tab.clickButton("Apply…");
+  await tab.waitForText(/it drops 0 waiting child requests and cancels 1 pending effect, which no revert restores/);
   await tab.clickButton("Apply the repair");
   await tab.waitForText("The repair is done.");
   const summary = await waitUntil(

@@ -134,11 +134,30 @@ class RetentionTest {
                             + row.path("kind").asString() + " "
                             + row.path("key").asString())
                     .containsExactly("stop child attacker");
+            assertThat(runCommand("repair", "preview", "--dir", directory, planId)
+                            .toString())
+                    .contains("the plan stops 1, and keeps 0");
+            assertThat(runCommand("repair", "preview", "--json", "--dir", directory, planId)
+                            .toString())
+                    .contains("\"list\":\"expired-work\"");
+            assertThat(runCommand("repair", "export", "--dir", directory, planId, "expired-work")
+                            .toString())
+                    .contains("\"decision\":\"stop\"");
+
+            cluster.getNodes().stopNode("s0-0");
+            assertThat(runCommand("repair", "export", "--dir", directory, planId, "expired-work")
+                            .toString())
+                    .contains("expired-work is incomplete: shard s0-0");
+            cluster.getNodes().up();
+
             cluster.apply(planId);
             assertThat(cluster.getAdminClient().getList("/v1/children"))
                     .map(row ->
                             row.path("state").asString() + " " + row.path("key").asString())
                     .containsExactly("interrupted attacker");
+            assertThat(runCommand("repair", "revert", "--dir", directory, planId)
+                            .err())
+                    .contains("a revert does not restore: 1.");
         }
     }
 

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 final class ExportCommand implements Callable<Integer> {
     private static final String LIST_NAMES = "requests, undone, replayed, responses, stopped, moved, "
             + "new-children, pinned-writes, changes, effects, violations, exposed, lost-replies, orphans, "
-            + "marked-children, external-calls, worklist, timed-out";
+            + "marked-children, external-calls, expired-work, worklist, timed-out";
 
     /** The lists of a plan or a report. The worklist has a command of its own. */
     static final List<String> REPORT_LISTS = Stream.of(LIST_NAMES.split(", "))

@@ -159,6 +159,7 @@ public final class RepairCommand {
                 }
             } else {
                 String reviewed = new ReportPrinter(options, admin, id).printReport(status.isDone(), !status.isDone());
+                ExpiredWorkPrinter.printWork(options, admin, status);
                 if (status.isPlanned()) {
                     options.printNote(
                             "To apply this plan: " + options.formatCommand("repair apply", reviewed + " " + id));

@@ -29,6 +29,11 @@ abstract class RestoreCommand implements Callable<Integer> {
         RepairRequest createRequest() {
             return RepairRequest.revert(targetId);
         }
+
+        @Override
+        boolean printUnrestoredWork(AdminClient admin) throws InterruptedException {
+            return ExpiredWorkPrinter.printUnrestoredWork(options, admin, admin.getRepair(targetId));
+        }
     }
 
     @Mixin
@@ -48,6 +53,11 @@ abstract class RestoreCommand implements Callable<Integer> {
 
     abstract RepairRequest createRequest();
 
+    /** Returns whether it has warned of work that the target has stopped, and that this should but cannot restore. */
+    boolean printUnrestoredWork(AdminClient admin) throws InterruptedException {
+        return false;
+    }
+
     @Override
     public Integer call() throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
@@ -60,6 +70,7 @@ abstract class RestoreCommand implements Callable<Integer> {
                 if (!options.json) {
                     new ReportPrinter(options, admin, id).printReport(false, false);
                 }
+                printUnrestoredWork(admin);
                 options.printNote(
                         "Nothing has changed. To apply this plan: " + options.formatCommand("repair apply", id));
                 return ExitCode.OK;
@@ -72,6 +83,9 @@ abstract class RestoreCommand implements Callable<Integer> {
             }
             status = RepairCommand.awaitWithProgress(options, admin, id, RepairStatus::isPlanned);
             int exitStatus = RepairCommand.printOutcome(options, admin, status);
+            if (status.isDone() && printUnrestoredWork(admin)) {
+                exitStatus = ConnectionOptions.EXIT_FOLLOW_UP;
+            }
             if (!status.isDone() || status.getStoppedRequests() == 0) {
                 return exitStatus;
             }

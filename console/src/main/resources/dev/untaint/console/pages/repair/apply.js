@@ -1,5 +1,5 @@
 import { createThroughputView, recordRepairState } from "../../charts/throughput.js";
-import { ApiError, getJson, postJson } from "../../lib/api.js";
+import { ApiError, getJson, getJsonLines, postJson } from "../../lib/api.js";
 import { getViewState, saveViewState } from "../../lib/location.js";
 import { hasReviewedSize } from "../../lib/review.js";
 import { createAsyncView } from "../../ui/async-view.js";
@@ -47,6 +47,22 @@ function describeHonestRequests(honest, changes, rerunBound) {
   ];
 }
 
+/** @param {{kind: string, decision: string, shard: string}[]} rows those of the list `expired-work` */
+function describeExpiredWork(rows) {
+  const stoppedRows = rows.filter(({ decision }) => decision === "stop");
+  const childCount = stoppedRows.filter(({ kind }) => kind === "child").length;
+  const undecidedCount = rows.filter(({ decision }) => decision === "undecided").length;
+  const shardNames = new Set(rows.filter(({ decision }) => decision === "shard_unavailable").map(({ shard }) => shard));
+  return [
+    stoppedRows.length > 0 &&
+      `Of requests past the retention, it drops ${formatQuantity(childCount, "waiting child request")} and cancels ${formatQuantity(stoppedRows.length - childCount, "pending effect")}, which no revert restores. `,
+    undecidedCount > 0 &&
+      `Children and effects of such requests that it keeps, since it cannot decide: ${formatCount(undecidedCount)}. `,
+    shardNames.size > 0 &&
+      `It can also stop work of expired requests on shards that do not respond: ${[...shardNames].join(", ")}. `,
+  ];
+}
+
 /** @param {Api.Repair} repair @param {Api.Summary} summary @returns {Field[]} */
 function createReleaseFields(repair, summary) {
   const heldCounts = describeHeldCounts(summary);
@@ -74,8 +90,11 @@ function checkBound(count, noun, bound) {
     );
 }
 
-/** @param {Api.Repair} repair @param {Api.Summary} summary @param {Review} review @param {Bounds} bounds */
-function createApplyConfirmation(repair, summary, review, bounds) {
+/**
+ * @param {Api.Repair} repair @param {Api.Summary} summary @param {Review} review @param {Bounds} bounds
+ * @param {Parameters<typeof describeExpiredWork>[0]} expiredWork
+ */
+function createApplyConfirmation(repair, summary, review, bounds, expiredWork) {
   const { requests, changes, honest_requests: honest, committed } = summary;
   if (committed || !requests || !changes || !honest) throw new Error("The repair has already committed.");
   const { bound, rerunBound } = bounds;
@@ -95,6 +114,7 @@ function createApplyConfirmation(repair, summary, review, bounds) {
       `${describeEffects(changes)} `,
       pendingCount > 0 &&
         `${formatQuantity(pendingCount, "pending effect")} will be cancelled, unless executed before the commit. `,
+      describeExpiredWork(expiredWork),
       changes.violations > 0 && `${formatQuantity(changes.violations, "key rule")} would be broken. `,
       gaps.incomplete && `These figures are incomplete: ${gaps.incomplete_reasons.join("; ")}. `,
       "A committed repair cannot be cancelled.",
@@ -121,7 +141,10 @@ function createApplyForm(context, review, computePreview) {
     openCurrentConfirmation(
       async (signal) => {
         const summary = await computePreview(signal);
-        return createApplyConfirmation(await getJson(context.path, {}, signal), summary, review, bounds);
+        const expiredWork = summary.repair.starts_at_retention
+          ? await getJsonLines(`${context.path}/expired-work`, {}, signal)
+          : [];
+        return createApplyConfirmation(await getJson(context.path, {}, signal), summary, review, bounds, expiredWork);
       },
       (signal) =>
         createAsyncView(

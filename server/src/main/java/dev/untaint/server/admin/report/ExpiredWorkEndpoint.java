@@ -20,6 +20,7 @@ import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.format.RowJson;
+import dev.untaint.server.admin.format.Spool;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
+import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -74,25 +76,36 @@ public final class ExpiredWorkEndpoint {
         try (SpooledBlocks blocks = SpooledBlocks.readAll(
                         gaps.extractFrom(stoppedWork), services.replicas().getDataDirectory());
                 ReportMemory memory = services.createReportMemory();
-                var listedIds = new BudgetedIdSet(memory)) {
+                var listedIds = new BudgetedIdSet(memory);
+                Spool rows = new Spool(services.replicas().getDataDirectory())) {
+            blocks.forEachRowBlock(block -> block.forEachLine(
+                    index -> listedIds.add(block.requestIds()[index]), line -> appendRow(rows, Json.parseRow(line))));
+            // The headers depend on the shards' responses, so the rows are spooled.
+            listPendingWork(repair.selector(), listedIds::contains, gaps, row -> appendRow(rows, row));
+            if (!committed && services.local().getStatus(repairId).repair().findCommit() != null) {
+                throw ReportEndpoints.createCommitConflict(repairId);
+            }
             RowJson.setGapHeaders(context, gaps);
             Lists.stream(context, RowJson.addGapColumn(ExpiredWorkRows.COLUMNS, gaps), output -> {
-                Consumer<ObjectNode> sink = row -> output.accept(gaps.isEmpty() ? row : RowJson.markIncomplete(row));
-                blocks.forEachRowBlock(block -> block.forEachLine(
-                        index -> listedIds.add(block.requestIds()[index]), line -> sink.accept(Json.parseRow(line))));
-                listPendingWork(repair.selector(), listedIds::contains, sink);
-                if (!committed && services.local().getStatus(repairId).repair().findCommit() != null) {
-                    throw ReportEndpoints.createCommitConflict(repairId);
+                try (MappingIterator<ObjectNode> spooled =
+                        Json.MAPPER.readerFor(ObjectNode.class).readValues(rows.openInput())) {
+                    spooled.forEachRemaining(row -> output.accept(gaps.isEmpty() ? row : RowJson.markIncomplete(row)));
                 }
             });
         }
     }
 
-    private void listPendingWork(Selector selector, LongPredicate isListed, Consumer<ObjectNode> sink) {
+    private static void appendRow(Spool rows, ObjectNode row) {
+        byte[] bytes = Json.MAPPER.writeValueAsBytes(row);
+        rows.append(bytes, 0, bytes.length);
+    }
+
+    private void listPendingWork(
+            Selector selector, LongPredicate isListed, ReportGaps gaps, Consumer<ObjectNode> sink) {
         List<ShardInfo> shards =
                 selector.hasDefaultStart() ? services.getTopology().getShards() : List.of();
         for (boolean listsEffects : List.of(false, true)) {
-            var scan = new Scan(services, selector, listsEffects, isListed, sink);
+            var scan = new Scan(services, selector, listsEffects, isListed, gaps, sink);
             shards.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_SHARDS)).forEach(scan::writeRows);
         }
     }
@@ -102,6 +115,7 @@ public final class ExpiredWorkEndpoint {
             Selector selector,
             boolean listsEffects,
             LongPredicate isListed,
+            ReportGaps gaps,
             Consumer<ObjectNode> sink) {
         void writeRows(List<ShardInfo> shards) {
             Map<ShardInfo, CompletableFuture<Optional<ExpiredWorkPage>>> firstPages = new LinkedHashMap<>();
@@ -118,6 +132,7 @@ public final class ExpiredWorkEndpoint {
                 }
                 page = requestPage(shard, page.get().nextAfterId()).join();
             }
+            gaps.addUnresponsiveShard(shard.getName(), new ReportBlock.Gap(shard).reason());
             sink.accept(ExpiredWorkRows.createRow(shard, listsEffects, "shard_unavailable"));
         }
 
