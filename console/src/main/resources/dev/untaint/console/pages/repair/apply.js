@@ -141,7 +141,7 @@ function createApplyForm(context, review, computePreview) {
     openCurrentConfirmation(
       async (signal) => {
         const summary = await computePreview(signal);
-        const expiredWork = summary.repair.starts_at_retention
+        const expiredWork = context.repair.starts_at_retention
           ? await getJsonLines(`${context.path}/expired-work`, {}, signal)
           : [];
         return createApplyConfirmation(await getJson(context.path, {}, signal), summary, review, bounds, expiredWork);
