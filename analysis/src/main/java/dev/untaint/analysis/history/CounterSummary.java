@@ -171,7 +171,8 @@ public final class CounterSummary {
         }
     }
 
-    private void addThreshold(long threshold, boolean isReached) {
+    /** Makes {@link #keepsResults} require this result of an at_least too. */
+    public void addThreshold(long threshold, boolean isReached) {
         if (isReached) {
             maxReachedThreshold = Math.max(maxReachedThreshold, threshold);
         } else {

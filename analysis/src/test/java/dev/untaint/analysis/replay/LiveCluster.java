@@ -45,6 +45,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -125,6 +126,10 @@ final class LiveCluster {
     final TestCode code = new TestCode();
     final Topology topology;
     final List<MemoryHistory> histories;
+
+    /** If present, it counts the lookups and record reads of the engines that are created afterwards. */
+    @Nullable AtomicLong accessCount;
+
     final List<Closure>[] closures;
 
     /** Gets each step, with its service. */

@@ -14,6 +14,7 @@ import dev.untaint.model.step.StepResult;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,54 @@ class ReplayCostTest extends ReplayEngineTestBase {
 
         assertEquals(new Value.Int(80L * requestCount), getValue("balance"));
         assertTrue(spilledBytes[0] > 4 << 20, () -> spilledBytes[0] + " bytes");
+    }
+
+    @Test
+    void newCallThatChecksAHotCounterDoesNotFoldIt() {
+        int eventCount = 5_000;
+        defineQuota(1_000_000);
+        run("mallory", "countEvent");
+        IntStream.range(0, eventCount).forEach(_ -> run("ada", "countEvent"));
+        run("ada", "countIfRateIsRight");
+        var accessCount = new AtomicLong();
+        cluster.accessCount = accessCount;
+
+        replay();
+
+        assertEquals(new Value.Int(eventCount + 1), getValue("events"));
+        // This history has no stored summaries, so the counter's own summary reads each event once.
+        assertTrue(accessCount.get() < eventCount + 500, () -> accessCount + " reads");
+    }
+
+    /** No record has the threshold, and the new calls' own adds reach it. */
+    @ParameterizedTest
+    @ValueSource(ints = {9, 10, 11, 12, 13, 100})
+    void thresholdOfANewCallIsCheckedAgainstLaterChanges(int quota) {
+        defineQuota(quota);
+        define("add", step -> {
+            step.add("events", 1);
+            return DONE;
+        });
+        run("mallory", "add");
+        IntStream.range(0, 10).forEach(_ -> run("ada", "add"));
+        IntStream.range(0, 5).forEach(_ -> run("ada", "countIfRateIsRight"));
+
+        replay();
+
+        assertEquals(new Value.Int(Math.clamp(quota, 10, 15)), getValue("events"));
+    }
+
+    private void defineQuota(long quota) {
+        define("countEvent", step -> {
+            if (!step.atLeast("events", quota)) {
+                step.add("events", 1);
+            }
+            return DONE;
+        });
+        define(
+                "countIfRateIsRight",
+                step -> getNumber(step, "rate") == 80 ? call("s0", "k", "countEvent") : DONE,
+                _ -> DONE);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.untaint.analysis.history.MemoryHistory;
 import dev.untaint.analysis.history.OwnedHistory;
+import dev.untaint.analysis.trace.CountingHistory;
 import dev.untaint.analysis.replay.job.EncodedRevision;
 import dev.untaint.analysis.replay.job.EngineView;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
@@ -172,7 +173,7 @@ final class TestRepair {
                     index,
                     RestoredRequests.listCandidates(closures, setup),
                     this.pins);
-            var owned = new OwnedHistory(history, cluster.topology, cluster.copiedStreams, _ -> true);
+            var owned = new OwnedHistory(cluster.accessCount == null ? history : new CountingHistory(history, cluster.accessCount), cluster.topology, cluster.copiedStreams, _ -> true);
             return new ReplayEngine(
                     job, owned, cluster.topology, new Workers(null), budget.createReservation(), limits);
         };

@@ -15,11 +15,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the lookups and record reads of a tracer, so that tests bound its cost without a clock. */
-final class CountingHistory extends ForwardingHistory {
+/** Counts the lookups and record reads of a tracer or an engine, so that tests bound its cost without a clock. */
+public final class CountingHistory extends ForwardingHistory {
     private final AtomicLong accessCount;
 
-    CountingHistory(History history, AtomicLong accessCount) {
+    public CountingHistory(History history, AtomicLong accessCount) {
         super(history);
         this.accessCount = accessCount;
     }

@@ -21,6 +21,9 @@ final class CounterState {
 
     private static final int PAGE_RECORDS = 1_024;
 
+    /** Bounds the cost of {@link #findShiftBefore}. A step with more nodes after it needs the fold. */
+    private static final int MAX_LATER_NODES = 1_024;
+
     /** No change precedes it. */
     StepOrder firstOrder = StepOrder.MAX;
 
@@ -38,36 +41,84 @@ final class CounterState {
 
     /** Returns whether a counter allows a step with {@code recorded} to have {@code access} instead. */
     static boolean allowsChange(@Nullable Access recorded, @Nullable Access access) {
-        return hasOnlyAdds(recorded, true) && hasOnlyAdds(access, Objects.equals(recorded, access));
+        // The bounds cover the values between the steps, but not those between the adds of a changed step.
+        return hasOnlyAdds(recorded, Integer.MAX_VALUE)
+                && (Objects.equals(recorded, access) || hasOnlyAdds(access, countLeadingThresholds(access)));
     }
 
-    private static boolean hasOnlyAdds(@Nullable Access access, boolean allowsThresholds) {
+    /** Returns whether {@code access} has only small adds, and so observes nothing. */
+    static boolean hasOnlyAdds(@Nullable Access access) {
+        return hasOnlyAdds(access, 0);
+    }
+
+    /** The parts before {@code thresholdEndIndex} may also be at_leasts. */
+    private static boolean hasOnlyAdds(@Nullable Access access, int thresholdEndIndex) {
         for (int index = 0; access != null && index < access.getPartCount(); index++) {
             Access part = access.getPart(index);
             if (part instanceof Access.Add(long delta)
                     ? Math.abs(delta >> 40) > 1
-                    : !(allowsThresholds && part instanceof Access.AtLeast)) {
+                    : !(index < thresholdEndIndex && part instanceof Access.AtLeast)) {
                 return false;
             }
         }
         return true;
     }
 
+    private static int countLeadingThresholds(@Nullable Access access) {
+        int count = 0;
+        while (access != null && count < access.getPartCount() && access.getPart(count) instanceof Access.AtLeast) {
+            count++;
+        }
+        return count;
+    }
+
     /** Counts the change at {@code node} if {@code sign} is 1, and takes it back if that is -1. */
     void countChange(FieldNode node, int sign) {
-        long change = sumDeltas(node.access, sign) - sumDeltas(node.recorded, -sign);
+        long change = computeChange(node);
+        addCountChange += sign * (countAdds(node.access) - countAdds(node.recorded));
+        // A threshold is never taken back, which at worst starts a needless fold.
+        for (int index = 0; node.access != null && index < node.access.getPartCount(); index++) {
+            if (node.access.getPart(index) instanceof Access.AtLeast(long threshold, boolean result)) {
+                summary.addThreshold(threshold, result);
+            }
+        }
         fall += sign * Math.max(0, -change);
         rise += sign * Math.max(0, change);
         firstOrder = StepOrder.min(firstOrder, node.order);
         firstOffset = Math.min(firstOffset, Math.max(0, node.offset));
     }
 
-    private long sumDeltas(@Nullable Access access, int countSign) {
+    /** Returns the corrected less the recorded value before {@code site}, or null if only a fold can tell. */
+    @Nullable Long findShiftBefore(FieldState field, StepSite site) {
+        long shift = rise - fall;
+        FieldNode node = field.nodes.getLast();
+        for (int count = 0; node != null && node.compareTo(site.order(), site.getSerial()) >= 0; count++) {
+            if (count == MAX_LATER_NODES) {
+                return null;
+            }
+            shift -= computeChange(node);
+            node = node.previous;
+        }
+        return load(field) ? shift : null;
+    }
+
+    private static long computeChange(FieldNode node) {
+        return sumDeltas(node.access) - sumDeltas(node.recorded);
+    }
+
+    private static long countAdds(@Nullable Access access) {
+        long count = 0;
+        for (int index = 0; access != null && index < access.getPartCount(); index++) {
+            count += access.getPart(index) instanceof Access.Add ? 1 : 0;
+        }
+        return count;
+    }
+
+    private static long sumDeltas(@Nullable Access access) {
         long sum = 0;
         for (int index = 0; access != null && index < access.getPartCount(); index++) {
             if (access.getPart(index) instanceof Access.Add(long delta)) {
                 sum += delta;
-                addCountChange += countSign;
             }
         }
         return sum;

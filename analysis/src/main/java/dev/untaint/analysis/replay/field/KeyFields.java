@@ -180,7 +180,7 @@ public final class KeyFields {
             if (isUnchanged && (state == null || state.isUnaffectedAt(site.order()))) {
                 continue;
             }
-            if (!isUnchanged && isCounted(field, site) && CounterState.allowsChange(null, access)) {
+            if (!isUnchanged && isCounted(field, site) && CounterState.hasOnlyAdds(access)) {
                 continue;
             }
             DirtyValue dirty = findDirtyValue(field, site);
@@ -309,7 +309,7 @@ public final class KeyFields {
     private @Nullable DirtyValue findDirtyValue(String field, StepSite site) {
         FieldState state =
                 scope.context.earlier.hasRepairAfter(site.order().epoch()) ? getField(field) : fields.get(field);
-        return state == null ? null : state.findStateBefore(site.order(), site.getSerial());
+        return state == null ? null : state.findValueBefore(site);
     }
 
     public Value getRecordedValue(String field, StepSite site) {
