@@ -14,10 +14,12 @@ import dev.untaint.model.step.StepResult;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The engine's tasks, rollbacks and memory. */
@@ -65,22 +67,40 @@ class ReplayCostTest extends ReplayEngineTestBase {
         assertTrue(accessCount.get() < eventCount + 500, () -> accessCount + " reads");
     }
 
-    /** No record has the threshold, and the new calls' own adds reach it. */
+    /** No record has the threshold. A delayed add is placed after the new calls that follow it have been checked. */
     @ParameterizedTest
-    @ValueSource(ints = {9, 10, 11, 12, 13, 100})
-    void thresholdOfANewCallIsCheckedAgainstLaterChanges(int quota) {
+    @MethodSource("listSeeds")
+    void thresholdsOfNewCallsAgreeWithASerialRun(int seed) {
+        var choices = new SplittableRandom(seed);
+        int quota = 1 + choices.nextInt(40);
         defineQuota(quota);
         define("add", step -> {
             step.add("events", 1);
             return DONE;
         });
+        define("relay0", _ -> call("s0", "k", "add"), _ -> DONE);
+        for (int depth = 1; depth <= 4; depth++) {
+            String callee = "relay" + (depth - 1);
+            define("relay" + depth, _ -> call("s1", callee, callee), _ -> DONE);
+        }
+        define("delayedAdd", step -> getNumber(step, "rate") == 80 ? call("s1", "k", "relay4") : DONE, _ -> DONE);
+        run("ada", "add");
         run("mallory", "add");
-        IntStream.range(0, 10).forEach(_ -> run("ada", "add"));
-        IntStream.range(0, 5).forEach(_ -> run("ada", "countIfRateIsRight"));
+        long expectedCount = 1;
+        List<String> handlers = List.of("add", "delayedAdd", "countIfRateIsRight");
+        for (int index = 0; index < 30; index++) {
+            String handler = handlers.get(choices.nextInt(handlers.size()));
+            run("ada", handler);
+            expectedCount += handler.equals("countIfRateIsRight") && expectedCount >= quota ? 0 : 1;
+        }
 
         replay();
 
-        assertEquals(new Value.Int(Math.clamp(quota, 10, 15)), getValue("events"));
+        assertEquals(new Value.Int(expectedCount), getValue("events"));
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 40);
     }
 
     private void defineQuota(long quota) {
