@@ -143,8 +143,16 @@ final class TimelineRecorder {
     }
 
     /** Containments and the refreshes of plans are not recorded. */
-    private static boolean isRecorded(TraceRun run) {
-        return run.findScope() == null && (run.isStaging() || run.getDirective().round() == 1);
+    static boolean isRecorded(TraceRun run) {
+        return run.findScope() == null && !isPlanRefresh(run.getDirective());
+    }
+
+    /** An engine's recovery starts a new round, so a replay's first complete round can have any number. */
+    static boolean isPlanRefresh(RunDirective directive) {
+        ControlMessage.EngineDirective engine = directive.engine();
+        return directive.phase() == RunPhase.TRACE
+                && directive.round() > 1
+                && (engine == null || engine.completeRound() > 0);
     }
 
     private PhaseRecorder enterPhase(TraceRun run) {

@@ -153,7 +153,7 @@ abstract class TraceRun {
     private void logRound() {
         Object times = drainTimes();
         term.timelines.recordTimes(this, times);
-        if (setup.scope() == null && directive.phase() != RunPhase.PREPARE && (isStaging() || directive.round() == 1)) {
+        if (TimelineRecorder.isRecorded(this) && directive.phase() != RunPhase.PREPARE) {
             // The text is built off the owner thread, since commands may be held now.
             RunDirective ended = directive;
             TraceCounts counts = getOutput().counts();
