@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.untaint.analysis.history.MemoryHistory;
 import dev.untaint.analysis.history.OwnedHistory;
-import dev.untaint.analysis.trace.CountingHistory;
 import dev.untaint.analysis.replay.job.EncodedRevision;
 import dev.untaint.analysis.replay.job.EngineView;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
@@ -14,6 +13,7 @@ import dev.untaint.analysis.replay.job.PeerBatch;
 import dev.untaint.analysis.replay.job.ReplayInput;
 import dev.untaint.analysis.replay.job.ReplayJob;
 import dev.untaint.analysis.replay.job.ReplayOutput;
+import dev.untaint.analysis.trace.CountingHistory;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.analysis.trace.closure.Workers;
 import dev.untaint.model.id.Stamp;
@@ -173,7 +173,11 @@ final class TestRepair {
                     index,
                     RestoredRequests.listCandidates(closures, setup),
                     this.pins);
-            var owned = new OwnedHistory(cluster.accessCount == null ? history : new CountingHistory(history, cluster.accessCount), cluster.topology, cluster.copiedStreams, _ -> true);
+            var owned = new OwnedHistory(
+                    cluster.accessCount == null ? history : new CountingHistory(history, cluster.accessCount),
+                    cluster.topology,
+                    cluster.copiedStreams,
+                    _ -> true);
             return new ReplayEngine(
                     job, owned, cluster.topology, new Workers(null), budget.createReservation(), limits);
         };
