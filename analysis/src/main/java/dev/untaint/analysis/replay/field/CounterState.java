@@ -3,6 +3,8 @@ package dev.untaint.analysis.replay.field;
 import dev.untaint.analysis.history.CounterSummary;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.replay.access.Access;
+import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.Value;
@@ -88,8 +90,30 @@ final class CounterState {
         firstOffset = Math.min(firstOffset, Math.max(0, node.offset));
     }
 
+    /**
+     * Like {@link FieldState#findStateBefore}, but keeps this counter if it can, since a fold reads each record after
+     * the first change. Once the step is placed, the counter or its fold checks its reads.
+     */
+    @Nullable DirtyValue findStateBefore(FieldState field, StepSite site) {
+        ReplayContext context = field.scope.context;
+        Long shift =
+                context.replays && !context.earlier.hasRepairAfter(site.order().epoch())
+                        ? findShiftBefore(field, site)
+                        : null;
+        if (shift != null) {
+            Value recorded = field.key.getRecordedValue(field.name, site);
+            // The sum of the changes does not tell 0 from an absent value.
+            if (recorded.add(shift) instanceof Value.Int corrected && (corrected.value() != 0 || !summary.wasAbsent)) {
+                FieldNode source = field.findChangeBefore(site);
+                long sourceId = source == null ? Ids.NONE : source.requestId;
+                return shift == 0 ? null : new DirtyValue(recorded, corrected, sourceId, false, false, false, null);
+            }
+        }
+        return field.findStateBefore(site.order(), site.getSerial());
+    }
+
     /** Returns the corrected less the recorded value before {@code site}, or null if only a fold can tell. */
-    @Nullable Long findShiftBefore(FieldState field, StepSite site) {
+    private @Nullable Long findShiftBefore(FieldState field, StepSite site) {
         long shift = rise - fall;
         FieldNode node = field.nodes.getLast();
         for (int count = 0; node != null && node.compareTo(site.order(), site.getSerial()) >= 0; count++) {

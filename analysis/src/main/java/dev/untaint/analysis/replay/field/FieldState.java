@@ -259,29 +259,6 @@ public final class FieldState extends FoldTask {
         return findEntry(order, serial);
     }
 
-    /**
-     * Like {@link #findStateBefore}, but keeps a counter if it can, since a fold reads each record after the first
-     * change. Once the step is placed, the counter or its fold checks its reads.
-     */
-    @Nullable DirtyValue findValueBefore(StepSite site) {
-        Long shift = counter != null
-                        && scope.context.replays
-                        && !scope.context.earlier.hasRepairAfter(site.order().epoch())
-                ? counter.findShiftBefore(this, site)
-                : null;
-        if (counter != null && shift != null) {
-            Value recorded = key.getRecordedValue(name, site);
-            // The sum of the changes does not tell 0 from an absent value.
-            if (recorded.add(shift) instanceof Value.Int corrected
-                    && (corrected.value() != 0 || !counter.summary.wasAbsent)) {
-                FieldNode source = findChangeBefore(site);
-                long sourceId = source == null ? Ids.NONE : source.requestId;
-                return shift == 0 ? null : new DirtyValue(recorded, corrected, sourceId, false, false, false, null);
-            }
-        }
-        return findStateBefore(site.order(), site.getSerial());
-    }
-
     /** Returns whether the last fold has left the value before {@code site} uncertain. Does not fold. */
     boolean isUncertainBefore(StepSite site) {
         DirtyValue entry = operations == null ? null : findEntry(site.order(), site.getSerial());

@@ -309,7 +309,10 @@ public final class KeyFields {
     private @Nullable DirtyValue findDirtyValue(String field, StepSite site) {
         FieldState state =
                 scope.context.earlier.hasRepairAfter(site.order().epoch()) ? getField(field) : fields.get(field);
-        return state == null ? null : state.findValueBefore(site);
+        if (state != null && state.counter != null) {
+            return state.counter.findStateBefore(state, site);
+        }
+        return state == null ? null : state.findStateBefore(site.order(), site.getSerial());
     }
 
     public Value getRecordedValue(String field, StepSite site) {
