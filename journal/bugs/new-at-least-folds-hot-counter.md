@@ -11,9 +11,9 @@ New steps are rare in Tamberlo. But a starved machine had left requests running 
 as the replacement of a running `settle` causes. A replacement repeats the calls to the supporting services without records. The last, fenced round had five new children, so the same could have held all commands.
 
 We have no profile of that round. On one machine, `small.yaml` with paused ledger, seller and supporting processes gave the same kind of round, with 18 stops and 23 new children.
-A stack trace at each end of an event counter showed that the prediction for such a call had ended 35 of them.
+A stack trace at each end of an event counter showed that the prediction for a call had ended 35 of them.
 
-**Wrong guess.** We first blamed the removal of seven failed requests that read hot fields. They had started 18 s after the stall, and the next round removed them in 4.5 s, with adds to counts of 98,207 and 403,366.
+**Wrong guess.** We first blamed the removal of seven failed requests that read hot fields. They had started at least 18 s into that round, and the next one removed them in 4.5 s, although one had added to a count of 98,207.
 A removal only subtracts from a counter.
 
 **Fix.** A counter gives the value before a step: the recorded one, plus all changes, less those of the later nodes. It accepts new `at_least`s that precede the step's adds, and puts their thresholds into its summary.
