@@ -22,6 +22,8 @@ If the bounds then no longer prove a result, the fold starts as before, and chec
 **Tests.** `ReplayCostTest.newCallThatChecksAHotCounterDoesNotFoldIt` counts the reads for 5,000 events: 15,080 before, and now under 5,500, since its history has no stored summaries.
 `thresholdsOfNewCallsAgreeWithASerialRun` compares 40 seeds with a serial model. Without the new thresholds in the summary, 28 of them fail, and none of 1,500 seeds of `ReplayPropertyTest` did.
 
+With the fix, a run with the same pauses committed with 12 stops and 12 new children, no prediction ended a counter, and the oracle agreed with every field.
+
 **Cost.** Each such read walks up to 1,024 nodes in memory.
 
 **What is left.** A new `get`, an `at_least` after an add of its step, a threshold within the bounds, or more than 1,024 later changes still start the fold at the first change, on one thread.
