@@ -27,9 +27,6 @@ final class LeadershipBalancer {
     /** How far the successor of a stopping leader may lag at first. Then it may lag by a check interval. */
     private static final long MAX_STOP_LAG_MILLIS = 60;
 
-    /** On slow disks, this covers a successor's entries in flight, or the first round of its election. */
-    private static final long SLOW_STOP_TIMEOUT_MILLIS = 3_000;
-
     /** See {@link RaftReplica#setVerdict}. */
     record Verdict(List<Integer> successors, Set<Integer> unfitReplicas) {}
 
@@ -99,23 +96,6 @@ final class LeadershipBalancer {
                 }
             }
         }
-        transferOnSlowDisks(session);
-    }
-
-    /** Waits for a replica to reach one fixed index, and leaves the entries in flight to it. */
-    private void transferOnSlowDisks(RatisSession session) {
-        long requiredIndex = session.getDriver().getAppliedIndex();
-        for (long attempt = 0; attempt < SLOW_STOP_TIMEOUT_MILLIS / CHECK_INTERVAL_MILLIS; attempt++) {
-            Proposer proposer = session.getDriver().getProposer();
-            int replica = (int) (options.replica() + 1 + attempt % 2) % ReplicaOptions.REPLICA_COUNT;
-            if (proposer == null) {
-                return;
-            } else if (isReplicaReady(replica, requiredIndex)) {
-                var _ = transferLeadership(session, proposer, replica, false, SLOW_STOP_TIMEOUT_MILLIS);
-                return;
-            }
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS));
-        }
     }
 
     private boolean isReplicaReady(int replica, long requiredIndex) {
@@ -132,17 +112,12 @@ final class LeadershipBalancer {
 
     /** Commands that are proposed meanwhile are lost with the term, or are committed if the transfer fails. */
     private boolean transferLeadership(RatisSession session, Proposer proposer, int replica, boolean awaitsCommits) {
-        return transferLeadership(session, proposer, replica, awaitsCommits, ELECTION_TIMEOUT_MILLIS);
-    }
-
-    private boolean transferLeadership(
-            RatisSession session, Proposer proposer, int replica, boolean awaitsCommits, long timeoutMillis) {
         long startNanos = System.nanoTime();
         try {
             if (!proposer.pause(DRAIN_TIMEOUT_MILLIS, awaitsCommits)) {
                 throw new IOException("entries were still in flight after " + DRAIN_TIMEOUT_MILLIS + " ms");
             }
-            session.transferLeadership(replica, timeoutMillis);
+            session.transferLeadership(replica, ELECTION_TIMEOUT_MILLIS);
             LOG.info(
                     "{}: transferred leadership to replica {} in {} ms",
                     options.groupName(),

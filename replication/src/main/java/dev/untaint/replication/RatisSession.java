@@ -63,9 +63,6 @@ final class RatisSession implements Closeable {
     /** The commit index of each replica that {@link #recordProgress} last saw. */
     private final long[] commitIndexes = {-1, -1, -1};
 
-    /** How long the last request with entries took, which is about one fsync. */
-    private volatile long lastAppendNanos;
-
     /** Takes ownership of {@code machine}. Touches no file before {@link #start}. */
     RatisSession(ReplicaContext context, CheckpointedStateMachine machine) throws IOException {
         this.context = context;
@@ -323,10 +320,6 @@ final class RatisSession implements Closeable {
     void handleStartElection(PeerConnection connection) throws IOException {
         StartLeaderElectionReplyProto reply =
                 server.startLeaderElection(connection.readMessage(StartLeaderElectionRequestProto.parser()));
-        if (reply.getServerReply().getSuccess()) {
-            // A vote takes two fsyncs. Without this estimate, the first round on slow disks would only measure it.
-            preVoteDelay.setElectionTimeout(electionTimeout.recordVote(2 * lastAppendNanos));
-        }
         connection.beginReply();
         connection.writeMessage(reply);
     }
@@ -373,9 +366,7 @@ final class RatisSession implements Closeable {
         }
         electionDelay.recordLeaderRequest();
         preVoteDelay.recordLeaderRequest();
-        if (request.getLeaderTerm() >= getInfo().getCurrentTerm()) {
-            electionTimeout.recordLeader();
-        }
+        electionTimeout.recordLeader();
         if (request.getEntriesCount() > 0) {
             driver.getProgress().recordCommand();
             driver.getProgress().setLastIndex(request.getEntriesList().getLast().getIndex());
@@ -396,9 +387,6 @@ final class RatisSession implements Closeable {
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
                 && division.getRaftLog().getFlushIndex() < lastIndex) {
             throw new IOException("entry " + lastIndex + " is not fsynced");
-        }
-        if (request.getEntriesCount() > 0) {
-            lastAppendNanos = System.nanoTime() - arrivalNanos;
         }
         connection.beginReply();
         connection.writeMessage(skipCheckpointedEntries(request, reply));
