@@ -7,4 +7,5 @@
 - **Rejected.** Exponential backoff would delay each failover that loses a fetch. Smaller pages after a slow one would throttle the copies from a busy leader.
 - **Cost.** A stop whose only standby stays cut off takes the full 45 s. After a slow page, a lost fetch is repeated after up to 8 s.
 - **Left.** Below about 3 Mbit/s for each running copy, one page takes longer than the 3 s after which a standby is disconnected.
+  Acknowledgements wait behind pages too, so at 5 Mbit/s a shard that the copying process owns loses its lease repeatedly. Requests waited up to 6.3 s, and none failed.
 - **Tests.** `StandbyTest.standbyOnASlowLinkRequestsEachPageOnce` and `stopWaitsForAStandbyThatIsDisconnected`.

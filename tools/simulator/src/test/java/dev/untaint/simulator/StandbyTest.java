@@ -223,6 +223,21 @@ class StandbyTest {
         run.assertNoFailure();
     }
 
+    /** The simulated log has no votes, so this drops its messages for as long as an election on slow disks takes. */
+    @Test
+    @ExpectedFailure(message = "failed commands")
+    void failsNoCommandInAChangeOfLeaderOnSlowDisks() {
+        var run = new AvailabilityRun(1, 2);
+        Runnable removeFilter = run.cluster
+                .getNetwork()
+                .addFilter(envelope -> envelope.message() instanceof StreamMessage.FromGroup ? null : envelope);
+        run.sendCommands(6_800);
+        removeFilter.run();
+        run.sendCommands(3_000);
+
+        run.assertNoFailure();
+    }
+
     @Test
     void stopFinishesTheWorkOfARepairFirst() {
         endOwnerInRepair(AvailabilityRun::stopGracefully);
