@@ -17,6 +17,7 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.protocol.message.StreamMessage;
+import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Deployment;
 import dev.untaint.simulator.workload.EffectType;
@@ -294,6 +295,23 @@ class CauseTest {
             release.send(scenario.getCluster(), A.service());
             scenario.runFor(EFFECT_MILLIS);
         }
+    }
+
+    @Test
+    void resubmitRestoresAConsequenceOnlyIfItsEmitterIsNotLost() {
+        Instruction emitFixed = new Instruction.Emit(EffectType.PAYOUT, 0, "fixed");
+        scenario.runCommand(USER, A, GET, emitFixed);
+        scenario.runFor(EFFECT_MILLIS);
+        consume(causes.getLast());
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 0);
+        scenario.waitForOutcome(startConsequence(publishRate(EffectType.PAYOUT), add(99)));
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.restoreAndAcceptLoss(backup);
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
     }
 
     @Test

@@ -58,7 +58,6 @@ class LossLimitsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the child's balance after the resubmit")
     void resubmitRestoresNoChildWhoseLostSenderHasGivenItAForgedInput() {
         var scenario = new Scenario();
         scenario.runCommand(USER, B, set(80));
@@ -78,7 +77,6 @@ class LossLimitsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the callee's balance after the resubmit")
     void resubmitRestoresNoCalleeWhoseLostCallerHasGivenItAForgedInput() {
         var scenario = new Scenario();
         scenario.runCommand(USER, B, set(80));
@@ -101,7 +99,6 @@ class LossLimitsTest {
      * since it stops the request that adds the bonus, whose callee is lost too.
      */
     @Test
-    @ExpectedFailure(message = "the sale after the reapplication")
     void callerThatReturnsToItsOriginalInputGetsNoForgedReplyOfALostCallee() {
         var scenario = new Scenario();
         scenario.runCommand(USER, B, set(80));

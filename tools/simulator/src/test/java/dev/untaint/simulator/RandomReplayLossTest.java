@@ -48,11 +48,8 @@ class RandomReplayLossTest {
         assertThat(incident.intactTraffic.readAllFields())
                 .as("the keys whose requests have lost nothing")
                 .isEqualTo(intactFields);
-        // A resubmit after a removal still restores forged inputs, as LossLimitsTest shows.
-        if (kind == RepairKind.REPLAY) {
-            scenario.runRepair(RepairKind.RESUBMIT, repairId);
-            incident.traffic.assertNothingIsForged("after a resubmit", deliveryCount);
-        }
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+        incident.traffic.assertNothingIsForged("after a resubmit", deliveryCount);
         scenario.runRepair(RepairKind.REPLAY, MarkedTraffic.OTHER_USER);
         scenario.runFor(MAX_CHILD_MILLIS);
         incident.traffic.assertNothingIsForged("after another replay", deliveryCount);

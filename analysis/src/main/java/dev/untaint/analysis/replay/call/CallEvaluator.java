@@ -81,6 +81,10 @@ final class CallEvaluator {
             if (data.active && (!data.hasCaller() || data.links.binding != null)) {
                 evaluateActive(data);
             }
+            if (LostCallees.mayHaveForgedInput(scope, data)) {
+                StepOrder order = data.original.records.getFirst().order;
+                scope.stops.put(data.call, new CallScope.Stop(order, StopReason.RECORD_INCOMPLETE, true));
+            }
         }
         if (scope.requests.isRemoved(id)) {
             callees.loadRevisedCallees(data);
@@ -232,7 +236,7 @@ final class CallEvaluator {
             data.chosen = null;
             data.speculative = false;
         } else {
-            data.hasUnverifiedReplies = obstacle != null && LostCallees.mayHaveLostTaint(context, data);
+            data.hasObstacle = obstacle != null;
             StepWalk walk = chooseExecution(data, obstacle != null);
             needsRerun = adoptExecution(data, walk, obstacle);
             difference = walk.difference;

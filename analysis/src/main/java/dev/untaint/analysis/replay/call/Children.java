@@ -146,7 +146,8 @@ final class Children {
         ChildBinding binding = data.findChildBinding();
         if (data.original.records.isEmpty()
                 || (binding == null
-                        && scope.requests.isRemoved(data.origin.request().parentId()))) {
+                        && (scope.requests.isRemoved(data.origin.request().parentId())
+                                || LostCallees.mayHaveForgedInput(scope, data)))) {
             return binding;
         }
         StepOrder start = ChildOrders.computeStart(data.original.records.getFirst().order, new long[0], 0, 0);

@@ -85,6 +85,8 @@ final class EmitAnnouncer {
             return true;
         } else if (orders.isRemoved()) {
             return false;
+        } else if (LostCallees.isResubmittedAfterLoss(scope.context, data)) {
+            return true; // Only this shows its consequences that the emitter is not lost.
         } else if (orders.corrected().equals(orders.original())
                 && (data.wasRemoved || orders.corrected().equals(orders.base()))) {
             // Its effect keeps its consequences even if another call loses an equal emit.

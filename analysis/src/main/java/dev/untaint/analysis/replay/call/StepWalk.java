@@ -146,11 +146,11 @@ final class StepWalk {
         boolean isRerun = execution != null && execution == data.rerun;
         List<OutgoingCall> calls =
                 validCount == 0 ? List.of() : steps.get(validCount - 1).calls();
-        if (data.hasUnverifiedReplies && !calls.isEmpty()) {
-            return differ(Difference.Kind.REPLY, data.call.requestId);
-        }
         for (int index = 0; index < calls.size(); index++) {
             CallReport report = findReport(data, calls.get(index));
+            if (data.hasObstacle && LostCallees.mayHaveForgedReply(context, data, calls.get(index), report)) {
+                return differ(Difference.Kind.REPLY, data.call.requestId);
+            }
             boolean isOutdated = !calls.get(index).rejected() && !CallReport.isCurrent(report, calls.get(index));
             hasOutdatedReply |= isOutdated;
             // A rerun may have guessed the reply to a new input. The call then awaits a report, and checks that.

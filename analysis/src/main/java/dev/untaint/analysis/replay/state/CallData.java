@@ -126,8 +126,8 @@ public final class CallData {
     /** Present during an evaluation of the root of a consequence whose effect has lost its emit. */
     public @Nullable Difference revokedCause;
 
-    /** Set by each evaluation of an active call: no reply is valid, since a callee's record may be lost. */
-    public boolean hasUnverifiedReplies;
+    /** Set by each evaluation of an active call: its request cannot run again, so no handler checks a reply. */
+    public boolean hasObstacle;
 
     public PublishedRevision published = PublishedRevision.NONE;
 
