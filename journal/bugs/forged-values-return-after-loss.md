@@ -1,14 +1,25 @@
-# Forged values return after an accepted loss
+# Forged values returned after an accepted loss
 
-**Found by** `RandomReplayLossTest`, a model-written simulator test. None was repeated on real processes. All three are open.
+**Found by** `RandomReplayLossTest`, a model-written simulator test, and the last two rows by a model that read their code. None was repeated on real processes.
 
-| what returns | cause, by reading | frequency |
-|---|---|---|
-| A resubmit restores a child with the forged input that its lost sender gave it. | `LostCallees.mayHaveLostTaint` covers only roots that have callees. The child's own records show no difference. | 29 of 100 seeds with a removal, with the next row |
-| A resubmit restores a callee with the forged input of its lost caller. | The same. | also 1 of 400 seeds with a replay |
-| The `reapply` gives a caller the forged reply of its lost callee, without an operator's action. | `keepCorrectedReply` needs the input of the lost replay. If the caller's input returns to its original one, so does the reply. | 1 of 400 seeds with a replay |
+| what returned | frequency |
+|---|---|
+| A resubmit restored a child with the forged input that its lost sender had given it. | 29 of 100 seeds with a removal, with the next row |
+| A resubmit restored a callee with the forged input of its lost caller. | also 1 of 400 seeds with a replay |
+| The `reapply` gave a caller the forged reply of its lost callee, when the caller's input returned to its original one. | 1 of 400 seeds with a replay |
+| A resubmit restored a consequence whose emitter was lost. | |
+| The revert of a later removal restored a caller with the forged reply that an earlier replay had corrected. | |
 
-In all three, one end of a message has lost its records, and the other end takes the original message as clean.
+**Cause.** One end of a message had lost its records, and the other end took the original message as clean. [The first fix](reapply-restores-forged-reply.md) covered only a root's replies, and only an unchanged input.
 
-**Tests.** In `LossLimitsTest`, as expected failures: `resubmitRestoresNoChildWhoseLostSenderHasGivenItAForgedInput`, `resubmitRestoresNoCalleeWhoseLostCallerHasGivenItAForgedInput` and
-`callerThatReturnsToItsOriginalInputGetsNoForgedReplyOfALostCallee`. Until the first two pass, the random test resubmits only replays. Its seeds 488 and 570 showed the last two.
+**Fix.** `LostCallees` stops a request that would return to a message whose sender may be lost.
+
+- A restored call from before a loss stays removed unless the call that gave it its input shows itself in the pass: a caller or a sender by its binding, an emitter by announcing the emit. It is listed as `record_incomplete`.
+- The check of replies covers callees as well as roots, and also a revert while another removal or replay is not reverted. The revert of the only one restores everything.
+- A revised caller of an unrecorded callee stops unless its base has a reply to that input.
+
+**Cost.** After a loss, such a resubmit or revert loads the callers of all restored callees, and announces all their emits.
+It leaves a request removed that has lost its sender, or that has callees and cannot run again, even if it is no longer tainted.
+
+**Tests.** The resubmits and reverts of `LossLimitsTest`, its `callerThatReturnsToItsOriginalInputGetsNoForgedReplyOfALostCallee`, and `CauseTest.resubmitRestoresAConsequenceOnlyIfItsEmitterIsNotLost`.
+`RandomReplayLossTest` now also resubmits removals, and passes 600 seeds.

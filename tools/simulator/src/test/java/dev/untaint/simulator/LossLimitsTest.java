@@ -94,6 +94,54 @@ class LossLimitsTest {
                 .isIn(Value.ABSENT, new Value.Int(80));
     }
 
+    @Test
+    void resubmitRestoresAChildAndACalleeWhoseSenderIsNotLost() {
+        var scenario = new Scenario();
+        scenario.runCommand(USER, B, set(80));
+        scenario.runCommand(FORGER, B, set(999));
+        Program credit = Program.createCommand(A, ADD_REGISTER);
+        scenario.runCommand(USER, B, GET, new Instruction.Send(credit, 0), call(credit));
+        scenario.runFor(1_000);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.restoreAndAcceptLoss(backup);
+
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(160));
+    }
+
+    @Test
+    void revertOfALaterRemovalRestoresNoForgedReplyOfALostCallee() {
+        var scenario = new Scenario();
+        scenario.runCommand(USER, B, set(80));
+        scenario.runCommand(FORGER, B, set(999));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runCommand(MarkedTraffic.OTHER_USER, A, call(Program.createQuery(B, GET)), ADD_REGISTER);
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        long removalId = scenario.runRepair(RepairKind.REMOVE, MarkedTraffic.OTHER_USER);
+        scenario.restoreAndAcceptLoss(backup);
+
+        scenario.runRepair(RepairKind.REVERT, removalId);
+
+        assertThat(scenario.readField(A)).as("the sale after the revert").isIn(Value.ABSENT, new Value.Int(80));
+    }
+
+    @Test
+    void revertOfTheOnlyIncidentRestoresTheCallerOfALostCallee() {
+        var scenario = new Scenario();
+        scenario.runCommand(FORGER, B, set(999));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runCommand(USER, A, call(Program.createQuery(B, GET)), ADD_REGISTER);
+        long removalId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.restoreAndAcceptLoss(backup);
+        scenario.runRepair(RepairKind.RESUBMIT, removalId);
+
+        scenario.runRepair(RepairKind.REVERT, removalId);
+
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(999));
+    }
+
     /**
      * The sale passes a quantity to its callee. The replay raises that from 2 to 3. The reapplication lowers it again,
      * since it stops the request that adds the bonus, whose callee is lost too.

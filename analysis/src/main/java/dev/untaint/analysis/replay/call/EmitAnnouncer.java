@@ -85,7 +85,7 @@ final class EmitAnnouncer {
             return true;
         } else if (orders.isRemoved()) {
             return false;
-        } else if (LostCallees.isResubmittedAfterLoss(scope.context, data)) {
+        } else if (LostCallees.isRestoredAfterLoss(scope.context, data)) {
             return true; // Only this shows its consequences that the emitter is not lost.
         } else if (orders.corrected().equals(orders.original())
                 && (data.wasRemoved || orders.corrected().equals(orders.base()))) {

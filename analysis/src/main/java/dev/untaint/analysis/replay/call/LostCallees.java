@@ -61,7 +61,7 @@ final class LostCallees {
     static boolean mayHaveForgedReply(
             ReplayContext context, CallData caller, OutgoingCall call, @Nullable CallReport report) {
         if (caller.wasRemoved) {
-            return isResubmittedAfterLoss(context, caller);
+            return isRestoredAfterLoss(context, caller);
         }
         return report != null
                 && report.isUnrecorded()
@@ -70,19 +70,19 @@ final class LostCallees {
                 && findBaseReply(caller, call.calleeId(), report) == null;
     }
 
-    /** Returns whether a resubmit restores this call, and must first find its caller and its callees. */
+    /** Returns whether this repair restores this call, and must first find its caller and its callees. */
     static boolean mayHaveLostTaint(ReplayContext context, CallData data) {
-        return isResubmittedAfterLoss(context, data) && (data.hasCaller() || data.original.findReply(0) != null);
+        return isRestoredAfterLoss(context, data) && (data.hasCaller() || data.original.findReply(0) != null);
     }
 
     /**
-     * Returns whether a resubmit restores this call together with the one that has given it its input, which has not
+     * Returns whether this repair restores this call together with the one that has given it its input, which has not
      * bound it or announced its cause yet. If it has not when the pass ends, it is lost.
      */
     static boolean mayHaveForgedInput(CallScope scope, CallData data) {
         ReplayContext context = scope.context;
         Cause cause = data.original.findCause();
-        if (!isResubmittedAfterLoss(context, data)) {
+        if (!isRestoredAfterLoss(context, data)) {
             return false;
         } else if (cause != null) {
             return data.revokedCause == null
@@ -96,8 +96,12 @@ final class LostCallees {
         return data.active && data.hasCaller() && data.links.binding == null;
     }
 
-    static boolean isResubmittedAfterLoss(ReplayContext context, CallData data) {
-        return data.wasRemoved && context.job.setup().kind() == RepairKind.RESUBMIT && precedesLoss(context, data);
+    /** Returns whether this repair restores a call from before a loss, while some forgery stays undone. */
+    static boolean isRestoredAfterLoss(ReplayContext context, CallData data) {
+        RepairKind kind = context.job.setup().kind();
+        return data.wasRemoved
+                && precedesLoss(context, data)
+                && (kind == RepairKind.RESUBMIT || (kind == RepairKind.REVERT && context.hasStandingRepair()));
     }
 
     private static boolean precedesLoss(ReplayContext context, CallData data) {

@@ -69,6 +69,11 @@ public final class ReplayContext {
                 .toList();
     }
 
+    /** Returns whether an earlier removal or replay is not reverted, also not by this repair. */
+    public boolean hasStandingRepair() {
+        return !standingSelectors.isEmpty();
+    }
+
     /**
      * Returns whether a repair whose revisions are lost has held that child, so that an operator may have released it.
      */
