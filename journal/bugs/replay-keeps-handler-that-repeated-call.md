@@ -7,7 +7,8 @@
 **Cause.** `Original.isRepeated` took any next request with an equal digest for the SDK's repetition. All waits of a `callOverHttp` have one digest, so any second exchange counted too.
 
 **Fix.** We had expected that the record must say whether the handler got the failure. But that follows from the outcome and from whether the request is a child, so existing records suffice.
-The SDK and the engine now share that rule (`Await.isRepeatedAfter`). An exchange is repeated only after a handover has deferred it.
+The SDK and the engine now share that rule (`Await.isRepeatedAfter`). The SDK repeats an exchange after a handover has deferred it, and when a keyed command resumes after an outage of its server.
+The first fix [overlooked the second case](replay-stops-repeated-http-call.md).
 
 **Cost.** None.
 

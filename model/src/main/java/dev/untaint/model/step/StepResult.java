@@ -68,6 +68,9 @@ public sealed interface StepResult {
         public static final CallOutput LOST = CallOutput.createFailure(
                 Outcome.OUTCOME_UNKNOWN, "a failure has interrupted an HTTP call, which is not sent again");
 
+        /** The first byte of the event of an exchange whose server was unavailable. It is part of the format. */
+        public static final int UNAVAILABLE_EVENT_TAG = 6;
+
         public Await(Consumer<Consumer<CallOutput>> start) {
             this(start, false);
         }

@@ -7,6 +7,7 @@ import dev.untaint.json.JsonCodec;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.StepResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +122,7 @@ public sealed interface ExchangeEvent {
     }
 
     /** The HTTP call of a command with an idempotency key has run no command, since its server was unavailable. */
-    @Tag(6)
+    @Tag(StepResult.Await.UNAVAILABLE_EVENT_TAG)
     record Unavailable(String message) implements ExchangeEvent {}
 
     /**

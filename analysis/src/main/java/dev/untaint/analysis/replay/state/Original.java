@@ -117,21 +117,35 @@ public final class Original {
         Suspension start = index == 0 ? null : ends[index - 1];
         List<RecordedOutput> replies = start == null ? List.of() : start.replies();
         for (RecordedOutput reply : replies) {
-            interrupted |= isInterruption(reply) && !(isHiddenFromHandler(start, reply) && isRepeated(index - 1));
+            interrupted |= isInterruption(reply) && !(isHiddenFromHandler(index - 1, reply) && isRepeated(index - 1));
         }
         LoadedRecord record = recordsByStep[index];
         return new ExecutedStep(replies, record == null ? List.of() : record.ops, List.of(), 0, 0, calls);
     }
 
     /** Returns whether the SDK repeats a call after {@code reply}. Otherwise only the handler can have done so. */
-    private boolean isHiddenFromHandler(@Nullable Suspension wait, RecordedOutput reply) {
+    private boolean isHiddenFromHandler(int stepIndex, RecordedOutput reply) {
+        Suspension wait = ends[stepIndex];
         if (wait == null || wait.kind() != Suspension.Kind.EXTERNAL) {
             return false;
         } else if (wait.digest() == Digests.EXCHANGE_DIGEST) {
-            return reply.outcome() == StepResult.Await.DEFERRED.outcome();
+            return reply.outcome() == StepResult.Await.DEFERRED.outcome()
+                    || (reply.outcome() == StepResult.Await.LOST.outcome() && followsUnavailableExchange(stepIndex));
         }
         return StepResult.Await.isRepeatedAfter(
                 reply.outcome(), records.getFirst().getStep().request());
+    }
+
+    /** Such a step is the SDK's. It ends with a wait whose event is lost unless the handler catches the failure. */
+    private boolean followsUnavailableExchange(int stepIndex) {
+        Suspension start = stepIndex == 0 ? null : ends[stepIndex - 1];
+        return start != null
+                && start.kind() == Suspension.Kind.EXTERNAL
+                && start.digest() == Digests.EXCHANGE_DIGEST
+                && start.replies().stream()
+                        .anyMatch(event -> event.outcome() == Outcome.OK
+                                && event.body().length > 0
+                                && event.body()[0] == StepResult.Await.UNAVAILABLE_EVENT_TAG);
     }
 
     /** Returns whether the step ends with an HTTP call that is made again, as after a handover or a lost response. */
