@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** One attempt of {@code untaint state import}: it sends a file's lines in batches, and knows where to resume. */
 final class FileImport {
@@ -45,21 +43,15 @@ final class FileImport {
 
     /** Sends only the last value of each field, for which it reads the file twice. Returns false without a line. */
     boolean sendLastValues(BatchSink sink) throws IOException, InterruptedException {
-        Path directory = Files.createTempDirectory("untaint-import-");
-        try (var superseded = new SupersededFields(directory.resolve("index"))) {
-            Path source = !isStandardInput(file) && Files.isRegularFile(file) ? file : copyInput(directory);
+        try (var directory = new TemporaryDirectory("untaint-import-");
+                var superseded = new SupersededFields(directory.getPath().resolve("index"))) {
+            Path source = !isStandardInput(file) && Files.isRegularFile(file) ? file : copyInput(directory.getPath());
             readBatches(source, (lines, startLine, _) -> superseded.indexLines(lines, startLine));
             return readBatches(source, (lines, startLine, endLine) -> {
                 sink.accept(superseded.removeFields(lines, startLine), startLine, endLine);
                 // A correction may delete the line that supersedes a field.
                 resumeLine = Math.min(endLine, superseded.getFirstChangedLine());
             });
-        } finally {
-            try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
         }
     }
 
