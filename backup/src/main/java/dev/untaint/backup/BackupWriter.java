@@ -53,9 +53,14 @@ public final class BackupWriter implements AutoCloseable {
     /** {@code clusterFile} gives the addresses, the root token and the certificates. */
     public BackupWriter(ClusterFile clusterFile, Repository repository) {
         this.repository = repository;
-        clusterId = clusterFile.clusterId();
+        clusterId = formatClusterId(clusterFile);
         cluster = new ClusterExport(clusterFile);
         audit = new FileAudit(repository);
+    }
+
+    /** A copy has its original's {@code cluster_id}, but other data. Claims and manifests store the result. */
+    private static String formatClusterId(ClusterFile file) {
+        return file.copyId().isEmpty() ? file.clusterId() : file.clusterId() + " (copy_id " + file.copyId() + ")";
     }
 
     /**
@@ -152,7 +157,11 @@ public final class BackupWriter implements AutoCloseable {
             });
             ClusterExport.TakenCut taken = cluster.takeCut();
             int logCount = taken.cut().ends().size();
-            if (ClusterFile.fromJson(taken.clusterFile(), Map.of()).getLogGroupCount() + 1 != logCount) {
+            ClusterFile coordinatorFile = ClusterFile.fromJson(taken.clusterFile(), Map.of());
+            if (!formatClusterId(coordinatorFile).equals(clusterId)) {
+                throw new IllegalArgumentException("the coordinator belongs to cluster %s, but the cluster file has %s"
+                        .formatted(formatClusterId(coordinatorFile), clusterId));
+            } else if (coordinatorFile.getLogGroupCount() + 1 != logCount) {
                 throw new ClusterExport.UnavailableException(
                         "the coordinator's cluster file lacks a log group or has a new one");
             } else if (logCount <= logs.size()) {

@@ -13,6 +13,8 @@ import dev.untaint.backup.store.BackupStore;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ConfigJson;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterDirectory;
@@ -49,6 +51,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Backs up a cluster inside this JVM, and restores it beside the running original. */
 @Timeout(300)
@@ -386,6 +389,23 @@ class BackupTest {
 
         assertThatThrownBy(this::createBackup).hasMessageContaining("backups of cluster other");
         assertThat(repository.readClaims()).containsExactly("other");
+    }
+
+    @Test
+    void refusesACopyAtTheUrlOfItsOriginal() throws Exception {
+        createBackup();
+        ObjectNode members = ConfigJson.toObject(original.cluster().getClusterFile());
+        ClusterFile copy = ClusterFile.fromJson(members.put("copy_id", "test").toString(), Map.of());
+
+        try (BackupWriter writer = new BackupWriter(copy, repository)) {
+            assertThatThrownBy(writer::createBackup).hasMessageContaining("(copy_id test); use another URL");
+        }
+        try (Repository otherRepository = new Repository(new InterruptibleStore(directory.resolve("other")));
+                BackupWriter writer = new BackupWriter(copy, otherRepository)) {
+            assertThatThrownBy(writer::createBackup).hasMessageContaining("the coordinator belongs to cluster");
+            assertThat(otherRepository.listManifestNames()).isEmpty();
+        }
+        assertThat(repository.listManifestNames()).hasSize(1);
     }
 
     /** Each replica folds its records into a snapshot in the background, whose files the next backup uploads once. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One backup: a cut of all logs. It is written after all that it refers to.
  *
+ * @param clusterId includes the {@code copy_id} of a copy
  * @param timeMillis the cluster time of the cut
  * @param previous the name of the manifest whose batches precede these; empty if every log starts at its base
  * @param logs the metadata group, and then each log group
