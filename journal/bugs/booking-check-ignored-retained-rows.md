@@ -8,7 +8,8 @@
 The group had copied their rows into `RetainedWorklists` before that, and a worklist lists those too. The check counted only the rows that `MissingBookings` derives from the history.
 For the same reason it could not see a retained row of a booking that is not missing.
 
-**Fix.** The check counts the worklists that have an open row in either source. It still expects exactly 1 or 0 for each request, also after the expiry.
+**Fix.** For each worklist, the check takes the larger of the two sources' counts of open rows. It still expects exactly 1 or 0 for each request, also after the expiry.
+Its first version counted worklists, and a model-run reviewer saw that two rows of one request in one worklist then passed.
 Skipping runs with a short retention, as `NewChildInvariant` does, was rejected: they are the only random runs that retain these rows.
 
 **Tests.** `MissingBookingTest.rowStaysOpenAfterItsRequestHasExpired` fails with the old check. With a planted bug that retains no such row, the new check fails the seed.

@@ -12,6 +12,8 @@ import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamMessage.ReplayDirective;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,8 +71,9 @@ class ReplayCutoverTest extends ShardFixture {
     @Test
     void throttleLimitsTheCommandsOfItsKeyUntilItIsLifted() {
         throttleKey("hot");
+        List<PendingResponse> responses = new ArrayList<>();
         for (int index = 0; index < 40; index++) {
-            submit("hot", "increment");
+            responses.add(submit("hot", "increment"));
             submit("cold", "increment");
             advance(index < 20 ? 25 : 0);
         }
@@ -80,6 +83,10 @@ class ReplayCutoverTest extends ShardFixture {
 
         direct(ReplayDirective.NONE);
         assertThat(getSteps()).filteredOn(step -> step.key().equals("hot")).hasSizeBetween(20, 22);
+        List<Outcome> outcomes =
+                responses.stream().map(ShardFixture::getOutcome).toList();
+        assertThat(outcomes).containsOnly(Outcome.OK, Outcome.OVERLOADED);
+        assertValue("hot", Collections.frequency(outcomes, Outcome.OK));
     }
 
     @Test

@@ -32,6 +32,9 @@ public record Cause(
         long delayMillis) {
     public static final long NO_TYPE = 0;
 
+    /** Starts the message of a command that is refused because a repair has revoked its cause. */
+    public static final String REFUSAL_PREFIX = "a repair has undone or changed its cause, ";
+
     /** That of tokens and records: the {@link Content}, a byte with the kind, and the type and delay if flagged. */
     public static final Codec<Cause> CODEC = new Codec<>() {
         private static final int HAS_TYPE = 0x40;

@@ -10,6 +10,7 @@ import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Fork;
 import dev.untaint.model.selector.RequestOrigin;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.key.KeyState;
 import dev.untaint.shard.outbox.OutboxHost.Verdict;
@@ -178,7 +179,7 @@ public final class Admission {
             parts.runner.abort(
                     call,
                     call.mayFollowEarlierAttempt() ? Outcome.OUTCOME_UNKNOWN : Outcome.INVALID_REQUEST,
-                    "service " + context.info.service() + " is retired");
+                    DeploymentHistory.describeRetirement(context.info.service()));
         } else if (parts.policy.refusesCall(call) && !call.request.isReconciler()) {
             context.count(Counter.REQUESTS_CONTAINED);
             parts.runner.abort(
@@ -264,7 +265,7 @@ public final class Admission {
     private void refuseConsequence(Call call, String effect) {
         if (!call.hasEnded()) {
             assignId(call, context.getMonotonicMillis());
-            parts.runner.abort(call, Outcome.REQUEST_UNDONE, "a repair has undone or changed its cause, " + effect);
+            parts.runner.abort(call, Outcome.REQUEST_UNDONE, Cause.REFUSAL_PREFIX + effect);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.untaint.shard.host;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.record.Outcome;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.model.step.StepException;
 import dev.untaint.model.topology.ShardInfo;
@@ -57,7 +58,7 @@ final class RequestForwarder {
         } else if (host.topology.isRetired(owner.service()) && !request.isKeyedCommand(host.code)) {
             // Only the owner's journal tells whether a keyed command has run.
             onResponse.accept(IngressResponse.createFailure(
-                    Outcome.INVALID_REQUEST, "service " + owner.service() + " is retired"));
+                    Outcome.INVALID_REQUEST, DeploymentHistory.describeRetirement(owner.service())));
             return;
         }
         HostedShard local = findHostedShard.apply(owner.id());

@@ -12,10 +12,8 @@ import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.Reply;
 import dev.untaint.simulator.replay.CorrectedHistories;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +21,13 @@ import java.util.function.Consumer;
  * its booking, and else none. One that is selected or not sent, or whose sender is removed, needs no row.
  */
 final class BookingInvariant implements Invariant {
+    /** A request in the worklist of {@code epoch}. */
+    private record RowKey(long requestId, int epoch) {
+        RowKey(StreamRecord.ReconcilerChildFailed failure) {
+            this(failure.requestId(), failure.epoch());
+        }
+    }
+
     @Override
     public String getPromise() {
         return "bookings";
@@ -34,13 +39,12 @@ final class BookingInvariant implements Invariant {
         if (epochs.isEmpty()) {
             return;
         }
-        Map<Long, Set<Integer>> openRowEpochs = findOpenRowEpochs(run);
+        Map<Long, Integer> openRowCounts = countOpenRows(run);
         run.forEachRecord(StreamRecord.Step.class, (_, step) -> {
             RequestInfo request = step.request();
             if (request.principal().equals(RequestInfo.RECONCILER_PRINCIPAL) && step.outcome() == Outcome.OK) {
                 int expectedCount = needsRow(run, epochs.getLast().result(), request) ? 1 : 0;
-                int rowCount =
-                        openRowEpochs.getOrDefault(request.id(), Set.of()).size();
+                int rowCount = openRowCounts.getOrDefault(request.id(), 0);
                 if (rowCount != expectedCount) {
                     report.accept(request + " has " + rowCount + " open rows instead of " + expectedCount);
                 }
@@ -60,30 +64,32 @@ final class BookingInvariant implements Invariant {
     }
 
     /**
-     * Returns, by request id, the epochs of the worklists with an open row. A group retains a row before its request
-     * expires, so a row may be in both sources. A worklist lists it once.
+     * Counts the open rows by request id. A group retains a row before its request expires, so a row may be in both
+     * sources, and a worklist lists it once. Two rows of one source count twice, also within one worklist.
      */
-    private static Map<Long, Set<Integer>> findOpenRowEpochs(RunRecord run) {
-        Map<Long, Set<Integer>> epochsByRequestId = new HashMap<>();
-        Consumer<StreamRecord.ReconcilerChildFailed> addRow = failure -> epochsByRequestId
-                .computeIfAbsent(failure.requestId(), _ -> new HashSet<>())
-                .add(failure.epoch());
+    private static Map<Long, Integer> countOpenRows(RunRecord run) {
+        Map<RowKey, Integer> derivedCounts = new HashMap<>();
+        Map<RowKey, Integer> retainedCounts = new HashMap<>();
         var state = run.getDurableState();
         for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
             History history = state.getHistory(group);
             new MissingBookings(history, state.getTopology(), state.getClosures(group))
                     .visitRows(0, history.getEndOffset(), row -> {
                         if (row.events().isEmpty()) {
-                            addRow.accept(row.failure());
+                            derivedCounts.merge(new RowKey(row.failure()), 1, Integer::sum);
                         }
                     });
             for (RetainedWorklists.Entry entry :
                     state.getRetainedWorklists(group).entries()) {
                 if (entry.decodeRecord() instanceof StreamRecord.ReconcilerChildFailed failure) {
-                    addRow.accept(failure);
+                    retainedCounts.merge(new RowKey(failure), 1, Integer::sum);
                 }
             }
         }
-        return epochsByRequestId;
+        Map<RowKey, Integer> listedCounts = new HashMap<>(derivedCounts);
+        retainedCounts.forEach((key, count) -> listedCounts.merge(key, count, Math::max));
+        Map<Long, Integer> countsByRequestId = new HashMap<>();
+        listedCounts.forEach((key, count) -> countsByRequestId.merge(key.requestId, count, Integer::sum));
+        return countsByRequestId;
     }
 }

@@ -74,7 +74,7 @@ final class CauseInvariant implements Invariant {
         return request.getEndTimestamp() != DurableState.NEVER
                 && request.getResponse().output().outcome() == Outcome.REQUEST_UNDONE
                 && new String(request.getResponse().output().body(), StandardCharsets.UTF_8)
-                        .contains("changed its cause");
+                        .contains(Cause.REFUSAL_PREFIX);
     }
 
     private static void checkFirstStep(

@@ -5,6 +5,7 @@ import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.step.DeploymentHistory;
 import dev.untaint.simulator.replay.SentChild;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ExecutedStep;
@@ -97,12 +98,15 @@ final class ResumptionInvariant implements Invariant {
 
     /** A reconciler's descendant has a worklist row instead. */
     private static boolean endsRefusedChild(StreamRecord.Step step) {
-        byte[] message = step.details().output();
         return step.request().parentId() != Ids.NONE
                 && !step.request().isReconcilerDescendant()
-                && step.outcome() == Outcome.INVALID_REQUEST
-                && message != null
-                && new String(message, StandardCharsets.UTF_8).endsWith(" is retired");
+                && endsWithRefusal(step);
+    }
+
+    private static boolean endsWithRefusal(StreamRecord.Step step) {
+        Outcome outcome = step.outcome();
+        byte[] message = step.details().output();
+        return outcome != null && message != null && DeploymentHistory.isRefusal(new RecordedOutput(outcome, message));
     }
 
     private record ProgramCheck(Map<StepId, StreamRecord.Step> steps, long requestId, Consumer<String> report) {
@@ -125,13 +129,10 @@ final class ResumptionInvariant implements Invariant {
         private boolean hasRefusedCall() {
             return steps.values().stream()
                     .filter(step -> step.request().id() == requestId)
-                    .map(StreamRecord.Step::details)
-                    .flatMap(details -> Stream.concat(
-                            Stream.ofNullable(details.output()),
-                            details.suspensions().stream()
+                    .anyMatch(step -> endsWithRefusal(step)
+                            || step.details().suspensions().stream()
                                     .flatMap(suspension -> suspension.replies().stream())
-                                    .map(RecordedOutput::body)))
-                    .anyMatch(body -> new String(body, StandardCharsets.UTF_8).endsWith(" is retired"));
+                                    .anyMatch(DeploymentHistory::isRefusal));
         }
 
         /** Returns whether the caller has recorded that this call was refused, and the callee has no record. */
@@ -139,7 +140,8 @@ final class ResumptionInvariant implements Invariant {
             return reply != null
                     && reply.outcome() == Outcome.INVALID_REQUEST
                     && new String(reply.body(), StandardCharsets.UTF_8)
-                            .equals("service " + callee.target().service() + " is retired")
+                            .equals(DeploymentHistory.describeRetirement(
+                                    callee.target().service()))
                     && streamSteps(path).findAny().isEmpty();
         }
 
