@@ -15,6 +15,7 @@ import dev.untaint.api.Operation;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.json.EarlierMapping;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
@@ -196,6 +197,22 @@ class DeploymentTest {
             assertThat(ValueCodec.decode(ValueType.json(Account.class), fields.get("account"), "account"))
                     .isEqualTo(new Account(account.iban == null ? "OLD" : "NEW"));
         }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the cleared member")
+    void readsThatARollbackHasClearedAMemberUnderAnAlias() {
+        Field<EarlierAccount> field = Field.json("account", EarlierAccount.class);
+        fields.put("account", createJson("{'payoutIban':'OLD','iban':'NEW'} "));
+
+        runStep(createExecution(false, (context, _) -> {
+            context.set(field, new EarlierAccount(null, context.get(field).rate));
+            return null;
+        }));
+
+        assertThat(ValueCodec.decode(ValueType.json(Account.class), fields.get("account"), "account"))
+                .as("the cleared member")
+                .isNotEqualTo(new Account("OLD"));
     }
 
     @Test
