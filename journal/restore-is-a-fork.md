@@ -9,6 +9,7 @@ shared effect ids, one payout under two ids, an executed effect reported as `can
 |---|---|---|
 | an effect in the backup | executed it under the same id | It runs again. A repair calls it `unknown` if it is due before the release, and always while that time is open. |
 | an effect of a request that was pending | executed it under another id | It waits for an operator's decision. |
+| a child or emit that any repair adds to a request from before the release | done it under another id | Its effects wait too, if it was due before the release. |
 | any new effect | used the same id for another effect | Its id has the query bit until 10 s after the release. |
 | a cause token | signed it in a later epoch, or for a lost effect | The epoch is lowered to the backup's. A lost effect's token gets 409. |
 

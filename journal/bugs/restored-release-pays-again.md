@@ -9,7 +9,8 @@ If the replay was still queued in the backup, `release-effects` alone paid 6 of 
 
 **Fix.** One rule covers held children and held emits. The original may have the work if the repair that *held* it is in the backup, and its request is in the backup or has a derived id.
 Work that was already due counts from the backup, since the original may have released it at once. A child's release already names that repair, and a stored effect now does too.
+The test of the epoch [had another gap](restored-revert-pays-held-child-again.md), and is gone.
 
-**Cost.** The effects of a backup's held children wait in `backup duplicates` however late the rows are released. A released effect's entry can be a byte longer.
+**Cost.** The effects of a backup's held children wait in `backup duplicates` however late the rows are released.
 
-**Test.** `ForkTest.releasedWorkHasADuplicateIfTheOriginalHeldItAndItWasDue`.
+**Test.** `RestoreForkTest.effectsOfTheBackupsHeldChildrenWaitAfterLaterRepairs`, without the revert.

@@ -37,12 +37,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -152,6 +155,68 @@ class RestoreForkTest {
 
             admin.post(path + "/releases", Map.of("effect_ids", List.of(id), "note", "not paid"));
             ProcessCluster.waitUntil("the effect", () -> sink.executedIds.contains(id));
+        }
+    }
+
+    /** The backup has a held child of a client's command, and one of a child that its replay has added. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void effectsOfTheBackupsHeldChildrenWaitAfterLaterRepairs(boolean revertsRemoval) throws Exception {
+        Field<Long> blocked = Field.int64("blocked");
+        var payout = new EffectType<>("payout", String.class);
+        CommandRef<Void, Void> block = CommandRef.of("shop", "block", Void.class);
+        CommandRef<Void, Void> order = CommandRef.of("shop", "order", Void.class);
+        CommandRef<Void, Void> forward = CommandRef.of("shop", "forward", Void.class);
+        CommandRef<Void, Void> pay = CommandRef.of("shop", "pay", Void.class);
+        Duration delay = Duration.ofMinutes(10);
+        List<String> payouts = new CopyOnWriteArrayList<>();
+        Service service = Service.named("shop")
+                .voidCommand(block, (context, _) -> context.set(blocked, 1L), HandlerOption.PUBLIC)
+                .voidCommand(
+                        order,
+                        (context, _) -> {
+                            if (context.get(blocked) == null) {
+                                context.send(pay, "direct", null, delay);
+                                context.send(forward, "forwarder", null);
+                            }
+                        },
+                        HandlerOption.PUBLIC,
+                        HandlerOption.RESUBMITTABLE)
+                .voidCommand(
+                        forward,
+                        (context, _) -> context.send(pay, "forwarded", null, delay),
+                        HandlerOption.RESUBMITTABLE)
+                .voidCommand(pay, (context, _) -> context.emit(payout, "80"), HandlerOption.RESUBMITTABLE)
+                .effect(payout, (_, amount) -> payouts.add(amount))
+                .build();
+        String repairId;
+        try (TestCluster original = TestCluster.start(directory.resolve("original"), service)) {
+            original.call("mallory", block, "seller", null);
+            original.call("eve", block, "unrelated", null);
+            original.call("ada", order, "seller", null);
+            repairId = original.repair(RepairRequest.replay(Selector.ofPrincipal("mallory")))
+                    .getId();
+            backups.createBackup(original);
+        }
+        try (var _ = WallClockOverride.setTime(Instant.now().plus(delay));
+                TestCluster restored = Backups.startCluster(
+                        backups.restoreFiles(null, directory.resolve("restored")),
+                        new TestCluster.FixedApplication("test", List.of(service)))) {
+            AdminClient admin = restored.getAdminClient();
+            String removalId = restored.repair(Selector.ofPrincipal(revertsRemoval ? "ada" : "eve"))
+                    .getId();
+            if (revertsRemoval) {
+                repairId = restored.repair(RepairRequest.revert(removalId)).getId();
+            }
+            String path = AdminClient.getRepairPath(repairId) + "/worklist";
+            assertThat(admin.getList(path)).hasSize(2);
+            admin.post(path + "/releases", Map.of("all", true, "note", "all"));
+            admin.post("/v1/release-effects", Map.of());
+
+            ProcessCluster.waitUntil(
+                    "both payouts",
+                    () -> payouts.size() + admin.getList(DUPLICATES_PATH).size() == 2);
+            assertThat(payouts).isEmpty();
         }
     }
 

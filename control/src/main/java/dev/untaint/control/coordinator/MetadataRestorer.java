@@ -43,10 +43,7 @@ public final class MetadataRestorer {
         records.appendAuditEntry(
                 new AuditEntry.Action(restoreMillis, "root", "backup.restore", "cluster", backupName),
                 new CommandResult.Accepted(0));
-        long queuedCount = state.getRepairs().stream()
-                .filter(repair -> repair.state() instanceof Repair.Queued)
-                .count();
-        state.getPolicies().holdEffects(idLimitMillis, state.getEpoch() + (int) queuedCount);
+        state.getPolicies().holdEffects(idLimitMillis);
         state.forgetNodesAndBackup();
         return state.createSnapshot();
     }

@@ -82,10 +82,10 @@ public final class PolicyState {
     }
 
     /** Marks the state as restored from a backup whose ids end at {@code timeMillis}. */
-    void holdEffects(long timeMillis, int lastEpoch) {
+    void holdEffects(long timeMillis) {
         restoreMillis = timeMillis;
         holdsEffects = true;
-        forks = Stream.concat(policy.forks().stream(), Stream.of(new Fork(timeMillis, Fork.UNRELEASED, lastEpoch)))
+        forks = Stream.concat(policy.forks().stream(), Stream.of(new Fork(timeMillis, Fork.UNRELEASED, 0)))
                 .toList();
         policy = createPolicy(policy.version() + 1);
     }

@@ -6,7 +6,6 @@ import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
-import dev.untaint.model.record.Rerun;
 import dev.untaint.model.store.StoredEffect;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restoreMillis no id of the backup is later, and each id of the restored cluster is
  * @param releaseMillis {@link #UNRELEASED} until an operator releases the effects
- * @param lastEpoch the last that a repair in the backup has, or gets if all queued ones commit
+ * @param lastEpoch not read; stored policies have it
  */
 public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
     public static final long UNRELEASED = Long.MAX_VALUE;
@@ -49,10 +48,8 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
         long originalMillis = effect.ancestry().getOriginalMillis();
         if (originalMillis == 0 && effect.timestamp() != Timestamps.NONE && isInBackup(effect.requestId())) {
             originalMillis = Ids.getTimeMillis(effect.requestId());
-        } else if (originalMillis == 0
-                && effect.timestamp() == Timestamps.NONE
-                && mayHaveHeld(effect.requestId(), effect.heldEpoch())) {
-            originalMillis = findReleaseMillis(emit.effectId(), emit.delayMillis());
+        } else if (originalMillis == 0 && effect.timestamp() == Timestamps.NONE) {
+            originalMillis = findRepairWorkMillis(effect.getRequestMillis(), emit.effectId(), emit.delayMillis());
         }
         return !isInBackup(emit.effectId())
                 && originalMillis != 0
@@ -60,18 +57,15 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
     }
 
     /**
-     * Returns whether the original may have had the work that the repair of {@code heldEpoch} holds for {@code
-     * requestId}. The bits of a derived id say nothing about its time.
+     * Returns the earliest time from which the original could count {@code delayMillis} of the child or emit {@code
+     * id}, which a repair has added to a request of {@code requestMillis}, or 0 if the original had stopped by then.
+     * The repair's epoch is irrelevant: a later repair can add the same work again, and the original can run repairs
+     * too. Without a delay, the work was already due when it got {@code id}, so it counts from the backup.
      */
-    private boolean mayHaveHeld(long requestId, int heldEpoch) {
-        return heldEpoch <= lastEpoch && (Ids.isDerived(requestId) || isInBackup(requestId));
-    }
-
-    /**
-     * Returns the earliest time from which the original could count {@code delayMillis} of released work. Without a
-     * delay, the work was already due when it got {@code id}, and the original may have released it much earlier.
-     */
-    private long findReleaseMillis(long id, long delayMillis) {
+    private long findRepairWorkMillis(long requestMillis, long id, long delayMillis) {
+        if (!precedesRelease(requestMillis)) {
+            return 0;
+        }
         return delayMillis > 0 ? Ids.getTimeMillis(id) : restoreMillis;
     }
 
@@ -95,7 +89,7 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
      * the backup has that child or a request that it descends from. A recurring job that resumes late stays behind the
      * original by that delay, so the time follows the delays of the sends, not this cluster's clock.
      */
-    public Ancestry addOriginalMillis(Ancestry ancestry, RequestInfo child, int sendEpoch, long dueMillis) {
+    public Ancestry addOriginalMillis(Ancestry ancestry, RequestInfo child, long dueMillis) {
         long childId = child.id();
         long parentId = child.parentId();
         long delayMillis = dueMillis - Ids.getTimeMillis(childId);
@@ -108,10 +102,9 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
                     ? ancestry.withOriginalMillis(Ids.getTimeMillis(parentId) + delayMillis)
                     : ancestry;
         }
-        // A child without a known ancestry is a repair's. Its send has the epoch of its release.
-        Rerun release = child.rerun();
-        return mayHaveHeld(parentId, release != null && release.isRedelivery() ? release.epoch() : sendEpoch)
-                ? ancestry.withOriginalMillis(findReleaseMillis(childId, delayMillis) + delayMillis)
-                : ancestry;
+        // A child without a known ancestry is a repair's. A derived id has no time, so that of the send replaces it.
+        long requestMillis = Ids.isDerived(parentId) ? child.getTimeMillis() : Ids.getTimeMillis(parentId);
+        long startMillis = findRepairWorkMillis(requestMillis, childId, delayMillis);
+        return startMillis == 0 ? ancestry : ancestry.withOriginalMillis(startMillis + delayMillis);
     }
 }

@@ -21,7 +21,6 @@ import java.util.Objects;
  * @param traceId {@link TraceId#NONE} if the request had none, or if an earlier release has stored the effect
  * @param timestamp that of its step; {@link Timestamps#NONE} if an earlier release has stored it, or if it was released
  * @param epoch no repair up to this one has taken its emit away; 0 if an earlier release has stored it
- * @param heldEpoch the repair that had held a released effect; otherwise, and in an earlier release, {@code epoch}
  */
 public record StoredEffect(
         String key,
@@ -31,9 +30,8 @@ public record StoredEffect(
         TraceId traceId,
         Ancestry ancestry,
         long timestamp,
-        int epoch,
-        int heldEpoch) {
-    /** The last five components have no presence byte, so the encoding must end its input. */
+        int epoch) {
+    /** The last four components have no presence byte, so the encoding must end its input. */
     public static final Codec<StoredEffect> CODEC = new Codec<>() {
         private final Codec<Content> contentCodec = Codecs.get(Content.class);
         private final Codec<TraceId> traceIdCodec = Codecs.get(TraceId.class);
@@ -52,47 +50,26 @@ public record StoredEffect(
             if (hasTimestamp) {
                 writer.writeFixedLong(stored.timestamp);
                 writer.writeUnsigned(stored.epoch);
-                if (stored.heldEpoch != stored.epoch) {
-                    writer.writeUnsigned(stored.heldEpoch);
-                }
             }
         }
 
         @Override
         public StoredEffect read(ByteReader reader) {
             Content content = contentCodec.read(reader);
-            TraceId traceId = reader.hasRemaining() ? traceIdCodec.read(reader) : TraceId.NONE;
-            Ancestry ancestry = reader.hasRemaining() ? Ancestry.read(reader, content.requestId) : Ancestry.NONE;
-            long timestamp = reader.hasRemaining() ? reader.readFixedLong() : Timestamps.NONE;
-            int epoch = reader.hasRemaining() ? (int) reader.readUnsigned() : 0;
             return new StoredEffect(
                     content.key,
                     content.requestId,
                     content.principal,
                     content.emit,
-                    traceId,
-                    ancestry,
-                    timestamp,
-                    epoch,
-                    reader.hasRemaining() ? (int) reader.readUnsigned() : epoch);
+                    reader.hasRemaining() ? traceIdCodec.read(reader) : TraceId.NONE,
+                    reader.hasRemaining() ? Ancestry.read(reader, content.requestId) : Ancestry.NONE,
+                    reader.hasRemaining() ? reader.readFixedLong() : Timestamps.NONE,
+                    reader.hasRemaining() ? (int) reader.readUnsigned() : 0);
         }
     };
 
     /** The encoding starts with these components. */
     public record Content(String key, long requestId, String principal, Op.Emit emit) {}
-
-    /** Creates an effect that no repair has held. */
-    public StoredEffect(
-            String key,
-            long requestId,
-            String principal,
-            Op.Emit emit,
-            TraceId traceId,
-            Ancestry ancestry,
-            long timestamp,
-            int epoch) {
-        this(key, requestId, principal, emit, traceId, ancestry, timestamp, epoch, epoch);
-    }
 
     public StoredEffect(String key, RequestInfo request, Op.Emit emit, int epoch) {
         this(key, request.id(), request.principal(), emit, request.traceId(), Ancestry.NONE, Timestamps.NONE, epoch);
@@ -125,8 +102,7 @@ public record StoredEffect(
                         ? Ancestry.createUnknown(Timestamps.getTimeMillis(held.timestamp()))
                         : Ancestry.NONE,
                 Timestamps.NONE,
-                pairing.source().epoch(),
-                release.epoch());
+                pairing.source().epoch());
     }
 
     /**

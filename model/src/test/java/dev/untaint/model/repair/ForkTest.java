@@ -37,7 +37,7 @@ class ForkTest {
                 long delayMillis = random.nextInt(10) * MINUTE_MILLIS;
                 long childId = createId(nowMillis);
                 ancestry = fork.addOriginalMillis(
-                        ancestry, new RequestInfo(childId, parentId, "ada", TraceId.NONE), 0, nowMillis + delayMillis);
+                        ancestry, new RequestInfo(childId, parentId, "ada", TraceId.NONE), nowMillis + delayMillis);
                 originalMillis += delayMillis;
                 nowMillis = Math.max(restoreMillis, nowMillis + delayMillis) + 1;
                 var emit = new Op.Emit(createId(nowMillis), "payout", new byte[0], 0);
@@ -52,40 +52,40 @@ class ForkTest {
         }
     }
 
-    @Test
-    void releasedEmitHasADuplicateOnlyIfTheOriginalHasItsRepair() {
-        var fork = new Fork(BACKUP_MILLIS, Fork.UNRELEASED, 2);
-        var request = new RequestInfo(createId(BACKUP_MILLIS - 1), Ids.NONE, "ada", TraceId.NONE);
-        var emit = new Op.Emit(createId(BACKUP_MILLIS + 1), "payout", new byte[0], 0);
-
-        assertThat(fork.mayHaveDuplicate(new StoredEffect("key", request, emit, 2)))
-                .isTrue();
-        assertThat(fork.mayHaveDuplicate(new StoredEffect("key", request, emit, 3)))
-                .isFalse();
-    }
-
-    /** The restored cluster holds and releases the work in epoch 5, a day after the fork has ended. */
+    /** The fork lasts 10 minutes, and the restored cluster releases the work a day later. */
     @ParameterizedTest
-    @CsvSource({"false, 2, 0, true", "true, 2, 0, true", "true, 3, 0, false", "false, 3, 0, false", "true, 2, 1, false"
+    @CsvSource({
+        "false, 2, -1, 0, true",
+        "true, 2, -1, 0, true",
+        "false, 4, -1, 0, true",
+        "true, 4, -1, 0, true",
+        "false, 4, 5, 0, true",
+        "true, 4, 5, 0, true",
+        "false, 4, 11, 0, false",
+        "true, 4, 11, 0, false",
+        "false, 2, -1, 1, false",
+        "true, 2, -1, 1, false"
     })
-    void releasedWorkHasADuplicateIfTheOriginalHeldItAndItWasDue(
-            boolean isDerived, int heldEpoch, int delayMinutes, boolean expected) {
-        var fork = new Fork(BACKUP_MILLIS, BACKUP_MILLIS + MINUTE_MILLIS, 2);
+    void releasedWorkHasADuplicateIfItsRequestAndDueTimePrecedeTheRelease(
+            boolean isDerived, int heldEpoch, int requestMinutes, int delayMinutes, boolean expected) {
+        var fork = new Fork(BACKUP_MILLIS, BACKUP_MILLIS + 10 * MINUTE_MILLIS, 2);
         long nowMillis = BACKUP_MILLIS + 1_440 * MINUTE_MILLIS;
-        long dueMillis = delayMinutes == 0 ? BACKUP_MILLIS : nowMillis + delayMinutes * MINUTE_MILLIS;
+        long requestMillis = BACKUP_MILLIS + requestMinutes * MINUTE_MILLIS;
+        long dueMillis = delayMinutes == 0 ? requestMillis + 1 : nowMillis + delayMinutes * MINUTE_MILLIS;
         var sender = new RequestInfo(
-                isDerived ? Ids.createDerived(7) : createId(BACKUP_MILLIS - 1), Ids.NONE, "ada", TraceId.NONE);
-        var send = new Op.Send(Ids.createDerived(8), "ledger", "key", "pay", new byte[0], 1);
+                isDerived ? Ids.createDerived(7) : createId(requestMillis), Ids.NONE, "ada", TraceId.NONE);
+        var send = new Op.Send(Ids.createDerived(8), "ledger", "key", "pay", new byte[0], dueMillis - requestMillis);
         StoredSend released =
                 StoredSend.create(new HeldChild(heldEpoch, "key", sender, send, send.childId(), dueMillis, null)
                         .createRelease(createId(nowMillis)));
         Ancestry ancestry = fork.addOriginalMillis(
-                released.getChildAncestry(), released.getChild(), 5, Math.max(nowMillis, dueMillis));
+                released.getChildAncestry(), released.getChild(), Math.max(nowMillis, dueMillis));
         var emit = new Op.Emit(createId(nowMillis), "payout", new byte[0], 0);
         var delayed = new Op.Emit(emit.effectId(), "payout", new byte[0], delayMinutes * MINUTE_MILLIS);
         var ofChild = new StoredEffect("key", released.getChild().id(), "ada", emit, TraceId.NONE, ancestry, 1, 5);
+        Ancestry emitAncestry = isDerived ? Ancestry.createUnknown(requestMillis) : Ancestry.NONE;
         var held = new StoredEffect(
-                "key", sender.id(), "ada", delayed, TraceId.NONE, Ancestry.NONE, Timestamps.NONE, 5, heldEpoch);
+                "key", sender.id(), "ada", delayed, TraceId.NONE, emitAncestry, Timestamps.NONE, heldEpoch);
 
         assertThat(fork.mayHaveDuplicate(ofChild)).as("a held child's effect").isEqualTo(expected);
         assertThat(fork.mayHaveDuplicate(StoredEffect.CODEC.decode(StoredEffect.CODEC.encode(held))))

@@ -159,8 +159,7 @@ public final class Inbox {
         List<Fork> forks = parts.policy.getPolicy().forks();
         call.ancestry = forks.isEmpty()
                 ? delivery.ancestry()
-                : forks.getLast()
-                        .addOriginalMillis(delivery.ancestry(), request, delivery.epoch(), delivery.dueMillis());
+                : forks.getLast().addOriginalMillis(delivery.ancestry(), request, delivery.dueMillis());
         call.attempt = new Attempt(new CallOwner.Sender());
         call.attempt.repeated = repeated;
         HandlerInfo handler = context.code.findHandler(call.handler);
