@@ -13,4 +13,4 @@ Accepting every `LOST` would be wrong: in any other wait, the handler gets it as
 
 **Cost.** None. Existing records suffice.
 
-**Test.** `ReplayEngineTest.keepsARequestWhoseHttpCallTheSdkRepeatedAfterAnOutage`, which also has three failures that the handler sees.
+**Test.** `RepeatedExchangeTest.keepsARequestWhoseHttpCallTheSdkRepeatedAfterAnOutage`, which also has three failures that the handler sees.

@@ -9,7 +9,6 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.CallId;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Op;
-import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.Rerun;
 import dev.untaint.model.record.StepDetails;
@@ -21,7 +20,6 @@ import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StopReason;
-import dev.untaint.model.step.CallOutput;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.model.topology.ShardInfo;
@@ -147,31 +145,6 @@ class ReplayEngineTest extends ReplayEngineTestBase {
 
         assertNull(repair.findRemoval(repeatedId));
         assertStopped(StopReason.CALL_INTERRUPTED, failedId, repair);
-        assertEquals(new Value.Int(80), getValue("balance"));
-    }
-
-    /** A handler sees a lost event, unless it is that of the wait with which the SDK ends an unavailable exchange. */
-    @Test
-    void keepsARequestWhoseHttpCallTheSdkRepeatedAfterAnOutage() {
-        TestCode.Steps exchange = _ -> new StepResult.Await(_ -> fail("a replay must not send an HTTP request"));
-        define("repeat", exchange, exchange, exchange, ReplayEngineTestBase::addRate);
-        cluster.httpEvents.add(new CallOutput(Outcome.OK, new byte[] {6, 0}));
-        cluster.httpEvents.add(StepResult.Await.LOST);
-        long repeatedBySdkId = run("ada", "repeat");
-        cluster.httpEvents.add(new CallOutput(Outcome.OK, new byte[] {7, 0}));
-        cluster.httpEvents.add(StepResult.Await.LOST);
-        long lostSecondCallId = run("bob", "repeat");
-        cluster.httpEvents.add(StepResult.Await.LOST);
-        long lostFirstCallId = run("cy", "repeat");
-        cluster.httpEvents.add(new CallOutput(Outcome.OK, new byte[] {6, 0}));
-        cluster.httpEvents.add(CallOutput.createFailure(Outcome.UNAVAILABLE, ""));
-        long caughtOutageId = run("di", "repeat");
-        TestRepair repair = replay();
-
-        assertNull(repair.findRemoval(repeatedBySdkId));
-        for (long id : List.of(lostSecondCallId, lostFirstCallId, caughtOutageId)) {
-            assertEquals(StopReason.CALL_INTERRUPTED, repair.findRemoval(id).stopReason());
-        }
         assertEquals(new Value.Int(80), getValue("balance"));
     }
 
