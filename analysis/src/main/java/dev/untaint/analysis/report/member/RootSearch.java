@@ -84,7 +84,7 @@ final class RootSearch {
                     (found, _) ->
                             ancestors.merge(found.getId(), found, (old, next) -> old.rootCall() == null ? next : old));
         } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+            // The visitor of blocks cannot throw it. This exception ends the whole list instead.
             throw new CancellationException("the search for the roots of child requests was interrupted");
         }
         return ancestors;
