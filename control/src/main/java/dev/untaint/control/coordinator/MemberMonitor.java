@@ -156,6 +156,11 @@ final class MemberMonitor {
         return report != null && report.starting() && getLiveMillis(nodeId) >= START_MILLIS;
     }
 
+    boolean isDegraded(int nodeId) {
+        MemberReport report = findReport(nodeId);
+        return report != null && report.degraded();
+    }
+
     boolean isLate(int nodeId) {
         return getUnresponsiveMillis(nodeId) >= LATE_MILLIS;
     }

@@ -80,7 +80,8 @@ final class PlacementPlanner {
 
     private Assignment selectTarget(Assignment assignment) {
         int targetId = assignment.targetId();
-        if (monitor.isDisconnected(targetId, assignment) && isEligible(assignment.ownerId())) {
+        if ((monitor.isDisconnected(targetId, assignment) || monitor.isDegraded(targetId))
+                && isEligible(assignment.ownerId())) {
             return assignment.withTarget(assignment.ownerId());
         } else if (!members.containsKey(targetId)
                 || (isUsable(targetId)

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param processId random, and changes with each start
  * @param starting it is not ready before it has been told that no shard of its service lacks a current standby
  * @param cpuDelayMillis what the process's lack of CPU time adds to a request
- * @param degraded it has given up a shard for that, and is still slow
+ * @param degraded it has lacked CPU time, and has not shown yet that this has ended
  */
 public record MemberReport(
         Member member,

@@ -2,7 +2,7 @@ package dev.untaint.protocol.health;
 
 /** Whether a process has yielded a role for its own slowness, and has not been normal for long enough since. */
 public final class Degradation {
-    private static final long RECOVERY_MILLIS = 5_000;
+    static final long RECOVERY_MILLIS = 5_000;
 
     private long slowMillis;
     private boolean isDegraded;

@@ -82,6 +82,15 @@ public final class LoopMonitor {
                 HealthMessage.ProbeReply.UNKNOWN_PERCENT);
     }
 
+    /** Returns whether a recent {@link CpuTest} has passed. Otherwise it starts one, if that is due. */
+    boolean pollCpuTest() {
+        if (cpuTest.getPercentOfCore() > 0) {
+            return true;
+        }
+        cpuTest.startIfDue();
+        return false;
+    }
+
     /** Returns whether the loop has been so late, for any reason, that probes may be waiting in its input. */
     boolean mayHaveBacklog() {
         return tickMillis < lateUntilMillis;

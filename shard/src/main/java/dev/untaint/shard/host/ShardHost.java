@@ -11,6 +11,7 @@ import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.Environment;
 import dev.untaint.protocol.environment.PlacementFollower;
+import dev.untaint.protocol.health.CpuRecovery;
 import dev.untaint.protocol.health.LoopMonitor;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.protocol.message.HealthMessage;
@@ -92,6 +93,7 @@ public final class ShardHost {
     private final PlacementFollower placement;
     private final RequestForwarder forwarder;
     private final StartupCheck startup;
+    private final CpuRecovery cpuRecovery;
     private final Int2ObjectLinkedOpenHashMap<HostedShard> shards = new Int2ObjectLinkedOpenHashMap<>();
     /** The shards that are to be hosted, until their stores are open. */
     private final Set<Integer> requestedShardIds = new TreeSet<>();
@@ -151,6 +153,7 @@ public final class ShardHost {
         host = new HostContext(self, topology, options, environment, code, placement.getTable(), new RouteListener());
         forwarder = new RequestForwarder(host, shards::get);
         startup = new StartupCheck(host.getMonotonicMillis());
+        cpuRecovery = new CpuRecovery(host.loop);
         processId = environment.random().nextLong();
     }
 
@@ -391,6 +394,7 @@ public final class ShardHost {
         busyTicksByShard.replaceAll((_, tickCount) -> tickCount + 1);
         host.loop.onTick(now);
         host.degradation.onTick(now, host.loop.getDelayMillis());
+        cpuRecovery.onTick(now);
         host.router.onTick();
         // A process that is not ready gets no requests, which would show that an owner is reachable again.
         shards.keySet().intStream().filter(host.router::isUnreachable).forEach(host.router::probeOwner);
@@ -446,7 +450,7 @@ public final class ShardHost {
                             !startup.isPassed(),
                             host.stopping,
                             host.loop.getDelayMillis(),
-                            host.degradation.isDegraded(),
+                            cpuRecovery.isPending(),
                             Stream.concat(
                                             shards.values().stream().map(hosted -> hosted.createReport(nowMillis)),
                                             reportUnopenedShards())
