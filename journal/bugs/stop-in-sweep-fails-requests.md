@@ -8,4 +8,6 @@
 - **Not chosen:** staging each feed on the standby too. It would double what leaders send and what processes hold in every repair, for a stop that can wait.
 - **Cost.** A stop, a drain or a move for balance takes longer during a repair. In the tester's case it took 27 s on four shared cores, and the slowest command 0.9 s.
 - **Left.** A crash in mid-sweep, or a stop whose sweep needs over 35 s, still makes the new owner load the feed first. A drain has no such limit.
+  So does any handover whose sweep stalls for 5 s, also if it only lacks CPU time. That probably ended a stop after 18 s at a load average near 100, and 406 commands failed.
+  A stop also ends after 5 s without a lease, or 3 s without a response of any successor. The run left no logs that tell these apart.
 - **Test.** `StandbyTest.stopFinishesTheWorkOfARepairFirst`.
