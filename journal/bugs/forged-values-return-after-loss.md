@@ -23,3 +23,16 @@ It leaves a request removed that has lost its sender, or that has callees and ca
 
 **Tests.** The resubmits and reverts of `LossLimitsTest`, its `callerThatReturnsToItsOriginalInputGetsNoForgedReplyOfALostCallee`, and `CauseTest.resubmitRestoresAConsequenceOnlyIfItsEmitterIsNotLost`.
 `RandomReplayLossTest` now also resubmits removals, and passes 600 seeds.
+
+## The second resubmit
+
+**Found by** a model-run tester, on real processes. The first resubmit stopped a child and a consequence. A second one, or the revert of an unrelated repair, restored both with the forged input.
+
+**Cause.** The check applied only while the sender or emitter was removed. The first resubmit restores a lost one, since it has no record that could stop it.
+
+**Fix.** `EarlierRepairs.wereRemovedTogether`: the check also applies if the repair that restored the sender or emitter left the request removed.
+"Was ever removed" was rejected: it would also stop the consequences of emitters that an old revert had restored together with them.
+
+**Cost.** An emitter that is already restored announces nothing. So after a loss, a consequence that stayed removed when its emitter returned stays removed until every repair is reverted, even if the emitter is not lost.
+
+**Tests.** `LossLimitsTest.laterRepairsRestoreNoChildWhoseLostSenderHasGivenItAForgedInput`, and the second resubmit of `CauseTest.resubmitRestoresAConsequenceOnlyIfItsEmitterIsNotLost`.

@@ -312,6 +312,10 @@ class CauseTest {
         scenario.runRepair(RepairKind.RESUBMIT, repairId);
 
         assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        assertThat(scenario.readField(B)).as("after the second resubmit").isEqualTo(CREDIT);
     }
 
     @Test

@@ -76,6 +76,35 @@ class LossLimitsTest {
                 .isIn(Value.ABSENT, new Value.Int(80));
     }
 
+    /** The first resubmit restores the lost sender, which has no record that could stop it. */
+    @Test
+    void laterRepairsRestoreNoChildWhoseLostSenderHasGivenItAForgedInput() {
+        var scenario = new Scenario();
+        scenario.runCommand(MarkedTraffic.OTHER_USER, A, new Instruction.Add("unrelated", 1));
+        long unrelatedRepairId = scenario.runRepair(RepairKind.REMOVE, MarkedTraffic.OTHER_USER);
+        scenario.runCommand(USER, B, set(80));
+        scenario.runCommand(FORGER, B, set(999));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runCommand(USER, B, GET, new Instruction.Send(Program.createCommand(A, ADD_REGISTER), 0));
+        scenario.runFor(1_000);
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.restoreAndAcceptLoss(backup);
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+        assertThat(scenario.readField(A))
+                .as("the child's balance after the second resubmit")
+                .isIn(Value.ABSENT, new Value.Int(80));
+
+        scenario.runRepair(RepairKind.REVERT, unrelatedRepairId);
+        assertThat(scenario.readField(A))
+                .as("the child's balance after the unrelated revert")
+                .isIn(Value.ABSENT, new Value.Int(80));
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(999));
+    }
+
     @Test
     void resubmitRestoresNoCalleeWhoseLostCallerHasGivenItAForgedInput() {
         var scenario = new Scenario();

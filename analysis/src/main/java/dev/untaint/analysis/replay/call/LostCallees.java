@@ -76,8 +76,9 @@ final class LostCallees {
     }
 
     /**
-     * Returns whether this repair restores this call together with the one that has given it its input, which has not
-     * bound it or announced its cause yet. If it has not when the pass ends, it is lost.
+     * Returns whether this repair restores this call, which was removed together with the one that has given it its
+     * input, and that has not bound it or announced its cause yet. If it has not when the pass ends, it may be lost.
+     * An earlier repair may have restored the lost one, which has no record that could stop it.
      */
     static boolean mayHaveForgedInput(CallScope scope, CallData data) {
         ReplayContext context = scope.context;
@@ -87,11 +88,11 @@ final class LostCallees {
         } else if (cause != null) {
             return data.revokedCause == null
                     && context.job.trace().followsCause(cause)
-                    && context.earlier.isRemoved(cause.requestId())
+                    && context.earlier.wereRemovedTogether(data.call.requestId, cause.requestId())
                     && !scope.requests.emits.isAnnounced(cause.emitId());
         } else if (data.isChildRoot()) {
-            return data.links.sendBinding == null
-                    && context.earlier.isRemoved(data.origin.request().parentId());
+            long senderId = data.origin.request().parentId();
+            return data.links.sendBinding == null && context.earlier.wereRemovedTogether(data.call.requestId, senderId);
         }
         return data.active && data.hasCaller() && data.links.binding == null;
     }

@@ -97,8 +97,14 @@ public final class EarlierRepairs {
 
     /** Returns the cause with which the request is removed, or {@link Closure#NO_CAUSE}. */
     public long findCause(long requestId) {
+        return findCauseAt(requestId, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #findCause}, without the repairs after {@code epoch}. */
+    private long findCauseAt(long requestId, int epoch) {
         for (int index = 0; index < repairs.size(); index++) {
-            long cause = repairs.get(index).findCause(requestId);
+            Members repair = repairs.get(index);
+            long cause = repair.closure.epoch() > epoch ? Closure.NO_CAUSE : repair.findCause(requestId);
             if (cause != Closure.NO_CAUSE) {
                 return MemberBatch.isKept(cause) ? Closure.NO_CAUSE : cause;
             }
@@ -126,6 +132,12 @@ public final class EarlierRepairs {
 
     public boolean isRemoved(long requestId) {
         return findCause(requestId) != Closure.NO_CAUSE;
+    }
+
+    /** Returns whether {@code sourceId} is removed, or the repair that restored it left {@code requestId} removed. */
+    public boolean wereRemovedTogether(long requestId, long sourceId) {
+        int restoringEpoch = findRestoringEpoch(sourceId);
+        return restoringEpoch == 0 ? isRemoved(sourceId) : findCauseAt(requestId, restoringEpoch) != Closure.NO_CAUSE;
     }
 
     /** Returns the clean value of a {@link FieldBase} of the closure of {@code epoch}, or null. */
