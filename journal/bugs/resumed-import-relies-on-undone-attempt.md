@@ -11,3 +11,12 @@
 **Cost.** One more lookup for each such run from before the last repair.
 
 **Test.** `StateCommandTest.importIsNotResumedIfItReliesOnAnUndoneAttempt`.
+
+## What is left
+
+Another model-run tester found a simpler form. A malformed line stopped an import, a repair undid it, and it was resumed as printed, with `--from-line 3967`. It exited with 0, and 3,966 of 5,000 keys were absent.
+
+The 410 comes from the admission of a key on which the import has run. A resumption sends no line before `--from-line`, so it meets no undone run if the later lines have only new keys.
+No fix was tried. After a repair of an import, run it again without `--from-line` and `--import-id`.
+
+`StateCommandTest.undoneImportIsNotResumedFromALaterLine` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.client.Selector;
 import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.testkit.TestCluster;
 import java.io.IOException;
@@ -189,6 +190,21 @@ class StateCommandTest {
                     .doesNotContain("To resume");
         }
         assertThat(runState("export", "s1").requireSuccess()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the keys after a resumption from line 2")
+    void undoneImportIsNotResumedFromALaterLine() throws Exception {
+        String error = importText("s1", ROW.formatted("first") + ROW.formatted("k".repeat(100_000)))
+                .requireFailure();
+        String id = error.substring(error.lastIndexOf(' ')).strip();
+        cluster.repair(Selector.ofPrincipal("untaint:import"));
+
+        importText("s1", ROW.formatted("first") + ROW.formatted("second"), "--from-line", "2", "--import-id", id);
+
+        assertThat(runState("export", "s1").requireSuccess())
+                .as("the keys after a resumption from line 2")
+                .isEmpty();
     }
 
     @Test

@@ -217,6 +217,27 @@ class MissedBookingTest {
     }
 
     @Test
+    void failedRedeliveryLeavesTheRowOfAMissingConsequenceUnchanged() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            forgeRate(cluster, "ada", PUBLISH);
+            String token = tokens.take();
+            String removalId = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("attacker")));
+            assertThat(consumeMessage(cluster, token)).isEqualTo(409);
+            String revertId = runRepair(cluster, RepairRequest.revert(removalId));
+
+            assertThat(consumeMessage(cluster, token, -99)).isEqualTo(422);
+            assertThat(listOpenRows(cluster, revertId)).containsExactly("missing_consequence book 99");
+
+            signOffFirstRow(cluster, revertId);
+            assertThat(consumeMessage(cluster, token, -99)).isEqualTo(422);
+            assertThat(listOpenRows(cluster, revertId)).isEmpty();
+
+            assertThat(consumeMessage(cluster, token)).isEqualTo(200);
+            assertThat(listOpenRows(cluster, revertId)).containsExactly("missing_consequence book 99");
+        }
+    }
+
+    @Test
     void replayListsAnUndoneConsequenceOfAnUnchangedEffectUntilItIsRestored() throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
             String replayId = moveEmitToAnotherRequest(cluster, "ada", "attacker");
@@ -310,12 +331,16 @@ class MissedBookingTest {
         cluster.awaitQuiescence();
     }
 
-    /** Returns the status of the response. */
     private static int consumeMessage(TestCluster cluster, String token) throws Exception {
+        return consumeMessage(cluster, token, 99);
+    }
+
+    /** Returns the status of the response. */
+    private static int consumeMessage(TestCluster cluster, String token, long cents) throws Exception {
         URI url = cluster.getClusterFile().getServiceNode("bank-0").httpUrl().resolve("/v1/bank/seller/book");
         HttpRequest request = HttpRequest.newBuilder(url)
                 .headers("Untaint-Principal", "consumer", "Untaint-Cause", token)
-                .POST(HttpRequest.BodyPublishers.ofString("99"))
+                .POST(HttpRequest.BodyPublishers.ofString(Long.toString(cents)))
                 .build();
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();

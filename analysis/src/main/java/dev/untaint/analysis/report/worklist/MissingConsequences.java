@@ -4,6 +4,8 @@ import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.ByteSlice;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StoredRecord;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.StreamRecord.ClosureCause;
@@ -251,10 +253,11 @@ public final class MissingConsequences {
         return causes;
     }
 
-    /** Returns null unless {@code stored} is the first step of a consequence. */
+    /** Returns null unless {@code stored} is the first step of a consequence that counts as a delivery. */
     private @Nullable Message findMessage(StoredRecord stored) {
         if (!(stored.record() instanceof StreamRecord.Step step)
-                || step.details().findConsequenceCause() == null) {
+                || step.details().findConsequenceCause() == null
+                || hasFailedWithoutOutputs(step.details())) {
             return null;
         }
         return new Message(
@@ -264,5 +267,14 @@ public final class MissingConsequences {
                 step.key(),
                 step.handler(),
                 Objects.requireNonNullElse(step.input(), new byte[0]));
+    }
+
+    /** A call that fails in its first step has written, sent and emitted nothing. */
+    private static boolean hasFailedWithoutOutputs(StepDetails details) {
+        Outcome outcome = details.callOutcome();
+        return details.stepIndex() == 0
+                && outcome != null
+                && outcome != Outcome.OK
+                && outcome != Outcome.OUTCOME_UNKNOWN;
     }
 }
