@@ -9,3 +9,5 @@
 **Cause.** The callee keeps the resubmit's revision, while the root's is lost. The root has no outline yet, so `Callees` binds the callee without an input or an original input. Its revision makes it active, so it asks for a run at once.
 
 **A likely fix, not tried.** The callee should wait for a binding with the original input, as after `UnconfirmedBindings.unbindCallee`.
+
+**Test.** `LossLimitsTest.reapplicationRerunsTheCallerOfACalleeWithoutARecord` is expected to fail with that exception.

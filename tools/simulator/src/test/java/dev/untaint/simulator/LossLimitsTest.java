@@ -9,6 +9,7 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.faults.ExpectedFailure;
@@ -198,6 +199,24 @@ class LossLimitsTest {
         assertThat(scenario.readField(A))
                 .as("the sale after the reapplication")
                 .isIn(Value.ABSENT, new Value.Int(82), new Value.Int(83));
+    }
+
+    /** The callee has no operations, so it has no record. Its revision survives, and that of its caller is lost. */
+    @Test
+    @ExpectedFailure(message = "NullPointerException.*Executions.describeOriginal")
+    void reapplicationRerunsTheCallerOfACalleeWithoutARecord() {
+        var scenario = new Scenario();
+        scenario.runCommand(USER, A, set(80));
+        scenario.runCommand(FORGER, A, set(999));
+        scenario.runCommand(USER, A, GET, call(Program.createCommand(B)));
+        scenario.runFor(1_000);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 0);
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        assertThatCode(() -> scenario.restoreAndAcceptLoss(backup)).doesNotThrowAnyException();
+
+        assertThat(scenario.readField(A)).as("the rate after the reapplication").isEqualTo(new Value.Int(80));
     }
 
     @Test
