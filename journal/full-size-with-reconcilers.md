@@ -44,7 +44,7 @@ So the machines still mostly wait for each other, and the repair took 7.6 times 
 The coordinator's event loop was [75% busy](bugs/coordinator-lists-types-for-each-report.md).
 
 **Starved machines cause the failures.** Without any injected fault, 14 shards failed over and 38 were handed over. Of 7.8 million requests 1,972 got 429, 668 got 500 and 73 got 503.
-All lost requests were live ones, at the times of such failovers: 5 had failed, and 2 had an incomplete record.
+[All lost requests](bugs/replay-removes-honest-requests-at-full-size.md) were live ones, at the times of such failovers: 5 had failed, and 2 had an incomplete record.
 
 ## A killed leader
 
@@ -52,7 +52,7 @@ The leader of group 10 was killed at 77 s, with 997,000 reruns done, and started
 
 Without the fault, this run would have been faster than the first: it had 997,000 reruns at 76 s, against 739,000, with no leader's yield. So one pair of runs says little about the ratio.
 
-One staging round then took 44 s. A starved machine had failed some live requests, and two engines each ran for about 30 s on one thread, with 2,000 cold reads per second. It was not profiled.
+One staging round then took 44 s: two engines each ran for about 30 s on one thread, with 2,000 cold reads per second. It was not profiled, and was probably [the fold of a hot counter](bugs/new-at-least-folds-hot-counter.md).
 No collection on a log node took over 181 ms, so `G1NewSizePercent=25` caused no election.
 
 ## Removal

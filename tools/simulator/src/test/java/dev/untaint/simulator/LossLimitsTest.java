@@ -48,7 +48,8 @@ class LossLimitsTest {
         GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
         scenario.runCommand(USER, B, set(1)); // Only the first run sees this, so only it calls.
         scenario.runFor(10_000);
-        scenario.restoreAndAcceptLoss(backup);
+        scenario.getSimulation().loseLaterRecords(backup);
+        scenario.acceptLoss(backup);
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1_001));
 
         scenario.runRepair(RepairKind.REPLAY, FORGER);

@@ -278,7 +278,12 @@ final class Scenario {
     }
 
     void restoreAndAcceptLoss(GroupBackup backup) {
-        simulation.loseLaterRecords(backup);
+        backup.restore();
+        acceptLoss(backup);
+    }
+
+    /** For a {@code backup} that has been restored. */
+    void acceptLoss(GroupBackup backup) {
         runFor(20_000);
         backup.acceptLoss();
         waitUntilServing(A);
