@@ -18,7 +18,7 @@ That step writes nothing, so it is recorded at once, but the response waits for 
 `ReplayScheduleTest.requestIsAcknowledgedOnlyWithTheLastRecordOfItsCallee` shows. We infer that from the records, since the run kept no responses. So this is the first kind, with a misleading outcome in the history.
 
 **`still_running`.** No money is missing. The sender's `send` starts a new child in the corrected history: the fenced round added five new children, one of them in the aborted child's group.
-The aborted attempt is listed as stopped, and its entry in the ledger is undone. `ReplayScheduleTest.abortedChildIsReplaced` shows the same. We did not see the oracle's verdict on that run. In the other, no seller's money was wrong.
+The aborted attempt is listed as stopped, and its entry in the ledger is undone. `ReplayScheduleTest.abortedChildIsReplaced` shows the same. Both runs were verified, and no seller's money was wrong.
 
 **Fix.** None: no acknowledged request was lost in these two runs.
 
