@@ -24,6 +24,7 @@ import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Release;
+import dev.untaint.simulator.workload.Responder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -411,6 +412,30 @@ class CauseTest {
 
         assertThat(scenario.getSimulation().finish())
                 .anyMatch(violation -> violation.description().contains("CLOSED_UNDER_SEND: repair 1 omits"));
+    }
+
+    @Test
+    void containmentHoldsTheConsequenceOfAReconciledEffectOnlyWhileItsChildRequestIsNotRemoved() {
+        Responder responder = scenario.getSimulation().getResponder();
+        Program child = Program.createCommand(A, GET, emitRate(EffectType.TRANSFER));
+        scenario.runCommand("sender", B, new Instruction.Send(child, 0));
+        scenario.runFor(EFFECT_MILLIS);
+        responder.containPrincipal("sender", () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce("sender"));
+
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.waitForOutcome(startConsequence(causes.getFirst(), new Instruction.Emit(EffectType.PAYOUT, 0, "a")));
+        scenario.runFor(3 * EFFECT_MILLIS);
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("99", "a");
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        scenario.waitForOutcome(startConsequence(causes.getFirst(), new Instruction.Emit(EffectType.PAYOUT, 0, "b")));
+        scenario.runFor(3 * EFFECT_MILLIS);
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("99", "a");
+
+        responder.liftContainment("sender");
+        scenario.assertPromisesHold();
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("99", "a", "b");
     }
 
     private static Instruction emitRate(EffectType type) {

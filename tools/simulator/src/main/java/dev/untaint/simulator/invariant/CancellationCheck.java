@@ -155,6 +155,7 @@ record CancellationCheck(RunRecord run, Repair repair) {
                 || IntStream.rangeClosed(0, run.getDurableState().getEpoch())
                         .anyMatch(epoch -> new TaintBounds(
                                         run.model(),
+                                        epoch,
                                         run.model()
                                                 .listSteps(run.getDurableState().getRecords(), epoch),
                                         getSelector()::matches,

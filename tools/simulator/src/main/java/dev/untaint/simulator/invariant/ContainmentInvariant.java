@@ -167,6 +167,7 @@ final class ContainmentInvariant implements Invariant {
             return run.histories().listPossiblePins(epoch).stream()
                     .map(pins -> new TaintBounds(
                             run.model(),
+                            epoch,
                             CorrectedHistories.removePinnedOps(steps, pins),
                             request -> hasPrincipal(traced, request),
                             request -> !honestIds.contains(request.id())

@@ -80,9 +80,14 @@ public final class ReferenceModel {
         return closure.withoutEmits().batches().stream().flatMapToLong(batch -> Arrays.stream(batch.ids()));
     }
 
-    /** Returns, by consequence, the request that has emitted its cause. */
-    Map<Long, Long> getEmitterIds() {
-        return emitterIds;
+    /**
+     * Returns, by consequence, the request that has emitted its cause, unless that is removed in {@code epoch}. A
+     * removed child taints nothing, even if the history still has its send.
+     */
+    Map<Long, Long> findSurvivingEmitterIds(int epoch) {
+        Map<Long, Long> survivingIds = new HashMap<>(emitterIds);
+        survivingIds.values().removeIf(emitterId -> isRemoved(emitterId, epoch));
+        return survivingIds;
     }
 
     public Set<ServiceKey> getWrittenKeys() {

@@ -48,14 +48,15 @@ final class TaintBounds {
     /**
      * Computes the bounds.
      *
-     * @param steps in commit order, without those of undone requests
+     * @param steps in commit order, without those of the requests that are removed in {@code epoch}
      */
     TaintBounds(
             ReferenceModel model,
+            int epoch,
             List<DurableRecord> steps,
             Predicate<RequestInfo> mayBeMarked,
             Predicate<RequestInfo> isMarked) {
-        emitterIds = model.getEmitterIds();
+        emitterIds = model.findSurvivingEmitterIds(epoch);
         steps.stream()
                 .map(TaintBounds::getRequest)
                 .filter(mayBeMarked)

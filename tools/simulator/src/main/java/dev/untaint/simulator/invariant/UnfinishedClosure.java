@@ -35,6 +35,7 @@ final class UnfinishedClosure {
         return run.histories().listPossiblePins(epoch).stream()
                 .allMatch(pins -> new TaintBounds(
                                 run.model(),
+                                epoch,
                                 CorrectedHistories.removePinnedOps(earlierSteps, pins),
                                 isUnfinished,
                                 isUnfinished)
