@@ -8,7 +8,16 @@
 
 **Cost.** Under such overload, a first attempt gets 500 too, so the client must repeat it with the same key.
 
-**What is left.** A connection that is evicted while it looks idle gets 429 at once. A keyed request that is then in transit takes that as its response. The server has not seen the key, so it cannot do better
-without denying all other requests in transit the knowledge that they have not run.
-
 **Test.** `IngressTest.refusesCallsWhileAHalfClosedOneFillsTheQueue` and `answers429WhileBodiesExceedTheMemoryLimit`.
+
+## An evicted connection
+
+**Cause.** A connection that was evicted while it looked idle got 429 at once. A keyed request that was then in transit took that as its response, although the server had not seen its key.
+
+**Fix.** Such a connection gets 500 and `outcome_unknown`. One whose request head has arrived still gets the refusal for that head.
+
+Keeping the connection until its next head was rejected: it only moves the limit, at which the same race remains.
+
+**Cost.** At the limit of connections, a request without a key that is in transit gets 500 too, although it has not run. Only the message says so.
+
+**Test.** `IngressTest.evictsTheOldestWaitingConnectionAndClosesAnIdleOne`.

@@ -133,14 +133,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.flush().close();
     }
 
-    /** Closes a connection without a running request. A request that is in transit is refused, and has not run. */
+    /**
+     * Closes a connection without a running request. A request that is in transit takes the refusal as its response,
+     * and until its head has arrived, it may be the repetition of a keyed command that has committed.
+     */
     void evict(String message) {
         Exchange first = exchanges.peek();
         dropExchangesAfter(null);
         if (!closing) {
             closing = true;
             FullHttpResponse response = first == null
-                    ? Responses.createError(ErrorCode.OVERLOADED, message)
+                    ? Responses.createError(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            message + "; this attempt has not run, but an earlier one may have")
                     : Responses.createRefusal(first.head, ErrorCode.OVERLOADED, message);
             HttpUtil.setKeepAlive(response, false);
             channel.write(response);

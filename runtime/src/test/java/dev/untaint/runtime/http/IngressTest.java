@@ -377,7 +377,9 @@ class IngressTest implements IngressBackend {
             await().until(() -> !deferredResponses.isEmpty());
             try (Socket idle = connect();
                     Socket newest = connect()) {
-                assertThat(readResponse(idle)).contains("429", "2 connections");
+                assertThat(readResponse(idle))
+                        .as("the response that a repeated keyed command in transit would get")
+                        .contains(" 500 ", "outcome_unknown", "2 connections");
                 assertThat(idle.getInputStream().read()).isEqualTo(-1);
 
                 write(newest, formatPost("/v1/s/k/defer", "", "2") + HEALTH_CHECK);
