@@ -12,11 +12,21 @@
 
 **Test.** `StateCommandTest.importIsNotResumedIfItReliesOnAnUndoneAttempt`.
 
-## What is left
+## A resumption from a later line
 
 Another model-run tester found a simpler form. A malformed line stopped an import, a repair undid it, and it was resumed as printed, with `--from-line 3967`. It exited with 0, and 3,966 of 5,000 keys were absent.
 
-The 410 comes from the admission of a key on which the import has run. A resumption sends no line before `--from-line`, so it meets no undone run if the later lines have only new keys.
-No fix was tried. After a repair of an import, run it again without `--from-line` and `--import-id`.
+**Cause.** The 410 comes from the admission of a key on which the import has run. A resumption sent no line before `--from-line`, so it met no undone run if the later lines had only new keys.
 
-`StateCommandTest.undoneImportIsNotResumedFromALaterLine` is expected to fail.
+**Fix.** A resumption first sends the keys of the earlier lines, without fields. Such a command sets nothing, and passes the admission for every run of the import on its key.
+The command leaves out a malformed line, and the shard accepts a key that is too long, so `--from-line` still skips a bad line.
+
+| rejected | why |
+|---|---|
+| Ignore `--from-line` | It would set the lines that the operator means to skip. |
+| Check only the last earlier key | A repair can undo some keys of an import and keep others. |
+| Refuse after any repair since the import began | After an unrelated repair, only a new import would remain, which overwrites clients' writes. |
+
+**Cost.** A resumption reads the earlier lines once more, and makes one lookup for each of their keys. It cannot check a line that was deleted from the file.
+
+**Tests.** `StateCommandTest.undoneImportIsNotResumedFromALaterLine` and `resumptionSetsNoFieldBeforeItsFirstLineAndIgnoresBadLinesThere`.

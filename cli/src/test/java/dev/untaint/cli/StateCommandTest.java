@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.client.Selector;
 import dev.untaint.examples.script.ScriptApplication;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.testkit.TestCluster;
 import java.io.IOException;
@@ -193,18 +192,36 @@ class StateCommandTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the keys after a resumption from line 2")
     void undoneImportIsNotResumedFromALaterLine() throws Exception {
         String error = importText("s1", ROW.formatted("first") + ROW.formatted("k".repeat(100_000)))
                 .requireFailure();
         String id = error.substring(error.lastIndexOf(' ')).strip();
         cluster.repair(Selector.ofPrincipal("untaint:import"));
 
-        importText("s1", ROW.formatted("first") + ROW.formatted("second"), "--from-line", "2", "--import-id", id);
+        CommandResult result = importText(
+                "s1", ROW.formatted("first") + ROW.formatted("second"), "--from-line", "2", "--import-id", id);
 
         assertThat(runState("export", "s1").requireSuccess())
                 .as("the keys after a resumption from line 2")
                 .isEmpty();
+        assertThat(result.requireFailure()).contains("line 1", "cannot be resumed");
+    }
+
+    @Test
+    void resumptionSetsNoFieldBeforeItsFirstLineAndIgnoresBadLinesThere() throws Exception {
+        String badRow = ROW.formatted("k".repeat(100_000));
+        String error = importText("s1", ROW.formatted("first") + badRow).requireFailure();
+        String id = error.substring(error.lastIndexOf(' ')).strip();
+        cluster.repair(Selector.ofPrincipal("nobody"));
+        String skippedRows = ROW.formatted("first").replace("1}", "2}") + badRow + "bad\n" + ROW.formatted("")
+                + ROW.formatted("\\ud800") + ROW.formatted("new \\\"key\\\"");
+
+        importText("s1", skippedRows + ROW.formatted("last"), "--from-line", 7, "--import-id", id)
+                .requireSuccess();
+
+        assertThat(runState("export", "s1").requireSuccess().lines())
+                .containsExactlyInAnyOrder(
+                        ROW.formatted("first").strip(), ROW.formatted("last").strip());
     }
 
     @Test
@@ -228,6 +245,9 @@ class StateCommandTest {
             assertThat(importText("s1", row.formatted(value), "--import-id", id).requireFailure())
                     .contains("cannot be resumed");
         }
+        assertThat(importText("s1", row.formatted(2) + ROW.formatted("next"), "--from-line", 2, "--import-id", id)
+                        .requireFailure())
+                .contains("cannot be resumed");
         importText("s1", "{\"key\":\"k\",\"fields\":{\"a\":2,\"b\":2}}", "--import-id", id)
                 .requireSuccess();
         assertThat(runState("export", "s1").requireSuccess()).contains("{\"a\":2,\"b\":2}");

@@ -41,11 +41,20 @@ final class FileImport {
         });
     }
 
-    /** Sends only the last value of each field, for which it reads the file twice. Returns false without a line. */
+    /**
+     * Sends only the last value of each field, for which it reads the file twice. Returns false without a line. The
+     * lines before {@code firstLine} go first, without their fields, which fails if a repair has undone their import.
+     */
     boolean sendLastValues(BatchSink sink) throws IOException, InterruptedException {
         try (var directory = new TemporaryDirectory("untaint-import-");
                 var superseded = new SupersededFields(directory.getPath().resolve("index"))) {
             Path source = !isStandardInput(file) && Files.isRegularFile(file) ? file : copyInput(directory.getPath());
+            readBatches(
+                    source,
+                    1,
+                    firstLine,
+                    (lines, startLine, endLine) ->
+                            sink.accept(SupersededFields.removeAllFields(lines), startLine, endLine));
             readBatches(source, (lines, startLine, _) -> superseded.indexLines(lines, startLine));
             return readBatches(source, (lines, startLine, endLine) -> {
                 sink.accept(superseded.removeFields(lines, startLine), startLine, endLine);
@@ -64,14 +73,19 @@ final class FileImport {
     }
 
     private boolean readBatches(Path source, BatchSink sink) throws IOException, InterruptedException {
+        return readBatches(source, firstLine, Long.MAX_VALUE, sink);
+    }
+
+    private boolean readBatches(Path source, long fromLine, long endLine, BatchSink sink)
+            throws IOException, InterruptedException {
         try (InputStream input = openInput(source)) {
-            var batches = new LineBatches(input, firstLine, fullBatchBytes, MAX_LINE_BYTES);
-            long startLine = firstLine;
+            var batches = new LineBatches(input, fromLine, endLine, fullBatchBytes, MAX_LINE_BYTES);
+            long startLine = fromLine;
             for (byte[] batch = batches.readBatch(); batch.length > 0; batch = batches.readBatch()) {
                 sink.accept(batch, startLine, batches.getNextLine());
                 startLine = batches.getNextLine();
             }
-            return startLine > firstLine;
+            return startLine > fromLine;
         }
     }
 

@@ -11,11 +11,13 @@ import java.util.Arrays;
 final class LineBatches {
     private final InputStream input;
     private final long firstLine;
+    private final long endLine;
     private final int fullBytes;
     private final int maxLineBytes;
     private long nextLine = 1;
 
-    LineBatches(InputStream input, long firstLine, int fullBytes, int maxLineBytes) {
+    LineBatches(InputStream input, long firstLine, long endLine, int fullBytes, int maxLineBytes) {
+        this.endLine = endLine;
         this.input = new BufferedInputStream(input);
         this.firstLine = firstLine;
         this.fullBytes = fullBytes;
@@ -27,18 +29,19 @@ final class LineBatches {
         return nextLine;
     }
 
-    /** Returns about {@code fullBytes} from {@code firstLine} on, or nothing at the end. */
+    /** Returns about {@code fullBytes} from {@code firstLine} up to {@code endLine}, or nothing at the end. */
     byte[] readBatch() throws IOException {
         while (true) {
-            byte[] lines = readLines();
+            byte[] lines = nextLine < endLine ? readLines() : new byte[0];
             int start = 0;
-            for (int index = 0; index < lines.length; index++) {
-                if (lines[index] == '\n' || index == lines.length - 1) {
-                    start = ++nextLine <= firstLine ? index + 1 : start;
+            int end = 0;
+            for (; end < lines.length && nextLine < endLine; end++) {
+                if (lines[end] == '\n' || end == lines.length - 1) {
+                    start = ++nextLine <= firstLine ? end + 1 : start;
                 }
             }
-            if (start < lines.length || lines.length == 0) {
-                return Arrays.copyOfRange(lines, start, lines.length);
+            if (start < end || lines.length == 0) {
+                return Arrays.copyOfRange(lines, start, end);
             }
         }
     }

@@ -125,7 +125,8 @@ public final class StateCommand {
                     id.requireResumable(Instant.now());
                 }
                 admin.importState(service, lines, firstLine, id.toString());
-                options.printNote("Imported up to line " + (endLine - 1) + ".");
+                options.printNote(
+                        (endLine <= fromLine ? "Checked" : "Imported") + " up to line " + (endLine - 1) + ".");
             };
             if (!(resumedId == null ? attempt.sendAllFields(sink) : attempt.sendLastValues(sink))) {
                 options.printNote(file + " has no line " + attempt.getResumeLine() + ", so nothing was imported.");

@@ -10,6 +10,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
@@ -94,6 +95,19 @@ final class SupersededFields implements AutoCloseable {
                 firstChangedLine = Math.min(firstChangedLine, number);
                 result.writeBytes(text.getBytes(UTF_8));
             }
+        });
+        return result.toByteArray();
+    }
+
+    /** Returns the key of each line without fields, or a blank line if it has no valid key. Each keeps its number. */
+    static byte[] removeAllFields(byte[] lines) throws IOException {
+        var result = new ByteArrayOutputStream();
+        visitLines(lines, 1, (_, line) -> {
+            Row row = parseRow(line);
+            if (row != null && !row.key.isEmpty() && UTF_8.newEncoder().canEncode(row.key)) {
+                result.writeBytes(MAPPER.writeValueAsBytes(Map.of("key", row.key, "fields", Map.of())));
+            }
+            result.write('\n');
         });
         return result.toByteArray();
     }

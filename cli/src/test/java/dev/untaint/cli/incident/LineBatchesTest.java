@@ -36,6 +36,10 @@ class LineBatchesTest {
 
     private static LineBatches openBatches(int firstLine, int fullBytes, int maxLineBytes) {
         return new LineBatches(
-                new ByteArrayInputStream(String.join("", LINES).getBytes(UTF_8)), firstLine, fullBytes, maxLineBytes);
+                new ByteArrayInputStream(String.join("", LINES).getBytes(UTF_8)),
+                firstLine,
+                Long.MAX_VALUE,
+                fullBytes,
+                maxLineBytes);
     }
 }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Runs one request of an import: for each key, a command of one step that sets its fields. They pass {@link Admission}
  * like any other, so a repair can undo an import. If the import has an id, all its commands on one key are runs of one
  * idempotency key, and each sets only the {@link ImportedFields} that differ from the earlier runs. So a repetition
- * does not overwrite what clients have written since, however it divides the lines. Owner thread only.
+ * does not overwrite what clients have written since, however it divides the lines. A command that names no field only
+ * checks that no repair has undone any of those runs. Owner thread only.
  */
 public final class KeyImport {
     private static final String NAME = RequestInfo.IMPORT_PRINCIPAL;
@@ -47,14 +48,16 @@ public final class KeyImport {
         private final int index;
         private final String key;
         private final ImportedFields fields;
+        private final boolean isCheck;
 
-        /** The runs before the last one that have set an omitted field, and that have yet to pass the admission. */
+        /** The runs before the last one on which this command relies, and that have yet to pass the admission. */
         private final Queue<CallJournal.Entry> uncheckedRuns = new ArrayDeque<>(0);
 
         Command(int index) {
             this.index = index;
             key = request.keys().get(index).key();
             fields = new ImportedFields(request.keys().get(index).fields());
+            isCheck = fields.isEmpty();
         }
 
         /** Omits what the earlier runs have set, all of which must be stored. Returns the last successful one. */
@@ -67,11 +70,11 @@ public final class KeyImport {
                 if (run != null
                         && run.call().output() instanceof RecordedOutput(Outcome outcome, byte[] output)
                         && outcome == Outcome.OK) {
-                    if (fields.omitUnchangedFields(output) && lastRun != null) {
+                    if ((isCheck || fields.omitUnchangedFields(output)) && lastRun != null) {
                         uncheckedRuns.add(run);
                     }
                     lastRun = lastRun == null ? run : lastRun;
-                    if (!fields.hasUndecidedFields()) {
+                    if (!isCheck && !fields.hasUndecidedFields()) {
                         break;
                     }
                 }
@@ -96,7 +99,9 @@ public final class KeyImport {
         public void resume(StepContext step) {
             StepResult end = new StepResult.Return(request.importId().isEmpty() ? EMPTY : fields.encodeOutput());
             try {
-                context.options.limits().checkName("key", key);
+                if (!isCheck) {
+                    context.options.limits().checkName("key", key);
+                }
                 if (!parts.importTickets.claimKey(request.ticket(), key, context.getMonotonicMillis())) {
                     throw new StepException(
                             Outcome.UNAVAILABLE, "the call has expired, or a later import has set the key");
