@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApplyBound;
 import dev.untaint.client.ApplyOption;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
@@ -29,11 +30,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What an operator sees when log nodes lose their disks, and both ways to go on. */
 @Timeout(300)
@@ -174,9 +177,11 @@ class AcceptLossTest {
         String token = admin.post("/v1/tokens", Map.of("name", "stolen", "role", "operator"))
                 .path("token")
                 .asString();
+        String replayId = holdChildInReplay();
         cluster.stopNode("log-0-2");
         cluster.up(); // It is ready once it has caught up.
         cluster.stopNode("log-0-2");
+        releaseRows(replayId, "--all").requireSuccess();
         admin.delete("/v1/tokens/stolen");
         addToBalance("user", 100);
         for (String name : List.of("log-0-0", "log-0-1")) {
@@ -201,6 +206,41 @@ class AcceptLossTest {
         try (AdminClient revoked = new AdminClient(cluster.getClusterFile(), token)) {
             assertThatThrownBy(() -> revoked.get("/v1/identity")).hasMessageContaining("401");
         }
+        assertLostReleaseNeedsAnOutcome(replayId);
+    }
+
+    /** Returns the id of a replay that holds one child request. */
+    private String holdChildInReplay() throws InterruptedException {
+        var check = Map.of("op", "at_least", "field", "limit", "value", 0, "stop_if_false", true);
+        var send = Map.of("op", "send", "service", "s0", "key", "payee", "ops", List.of(), "delay_ms", 3_600_000);
+        var forgery = Map.of("op", "add", "field", "limit", "delta", -1);
+        services.call("forger", "s0", "payer", "command", Map.of("ops", List.of(forgery)))
+                .requireSuccess();
+        services.call("user", "s0", "payer", "command", Map.of("ops", List.of(check, send)))
+                .requireSuccess();
+        String replayId = admin.createRepair(RepairRequest.replay(Selector.ofPrincipal("forger")), true);
+        admin.awaitSweep(replayId);
+        return replayId;
+    }
+
+    private void assertLostReleaseNeedsAnOutcome(String replayId) throws InterruptedException {
+        assertThat(releaseRows(replayId, "--all").requireFailure()).contains("nothing is released", "accepted loss");
+        String path = AdminClient.getRepairPath(replayId) + "/worklist?open=true";
+        JsonNode row = admin.getPartialList(path).getFirst();
+        assertThat(row.path("may_have_other_id").asBoolean()).isTrue();
+        String idOption = "--effect-id=" + row.path("effect_id").asString();
+        assertThat(releaseRows(replayId, idOption).requireFailure()).contains("--not-executed");
+        assertThat(releaseRows(replayId, "--all", "--not-executed").requireFailure())
+                .contains("nothing is released");
+        assertThat(releaseRows(replayId, idOption, "--not-executed").requireSuccess())
+                .contains("Released: 1");
+    }
+
+    private CommandResult releaseRows(String repairId, String... options) {
+        return runCommand(Stream.concat(
+                        Stream.of("repair", "release", "--dir", directory, "--note", "checked", repairId),
+                        Stream.of(options))
+                .toArray());
     }
 
     /** A client that has missed the first response repeats its call id on any node. */

@@ -24,7 +24,8 @@ final class ReleaseCommand implements Callable<Integer> {
             @Nullable String type,
             @Nullable String handler,
             @Nullable String status,
-            boolean all) {}
+            boolean all,
+            @Nullable Boolean executed) {}
 
     @Mixin
     ConnectionOptions options;
@@ -55,6 +56,11 @@ final class ReleaseCommand implements Callable<Integer> {
             description = "Single held effects or child requests. Repeatable.")
     @Nullable List<String> effectIds;
 
+    @Option(
+            names = "--not-executed",
+            description = "Confirms that their receiver has none of them. An accepted loss may require that.")
+    boolean notExecuted;
+
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "Why they are released.")
     String note = "";
 
@@ -68,7 +74,15 @@ final class ReleaseCommand implements Callable<Integer> {
             admin.getWorklistSummary(id);
             JsonNode response = admin.post(
                     AdminClient.getRepairPath(id) + "/worklist/releases",
-                    new Request(note, effectIds, service, type, handler, changed ? "changed" : null, all));
+                    new Request(
+                            note,
+                            effectIds,
+                            service,
+                            type,
+                            handler,
+                            changed ? "changed" : null,
+                            all,
+                            notExecuted ? Boolean.FALSE : null));
             if (options.json) {
                 options.printJson(response);
             } else {

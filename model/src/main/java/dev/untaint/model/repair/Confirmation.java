@@ -28,7 +28,8 @@ public enum Confirmation {
     /** Why a repair for which {@link #mayRepeatLostRelease} holds releases its rows only one by one. */
     public static final String LOST_RELEASE_TEXT =
             "after an accepted loss, the repair may hold again what was released or signed off before."
-                    + " Compare its rows with the audit log, and release them by effect_ids";
+                    + " Search the receiver by payload, and the audit log. Release the rows that were not executed"
+                    + " by effect_ids, with executed: false (--effect-id, --not-executed), and sign off the others";
 
     private static final int MAX_DESCRIBED_SUBJECTS = 10;
 

@@ -158,7 +158,7 @@ public final class PairingRecorder {
         pairings.forEach(pairing -> updateOutbox(pairing, position));
         onAppended(record);
         for (EffectPairing pairing : pairings) {
-            if (commit.releasesHeld() && pairing.status() == EffectStatus.HELD && pairing.isListed()) {
+            if (repair.releasesHeldWork(commit) && pairing.status() == EffectStatus.HELD && pairing.isListed()) {
                 releaseEffect(pairing, session.stream::appendAttached);
             }
         }

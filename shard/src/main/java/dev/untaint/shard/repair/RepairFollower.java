@@ -185,6 +185,11 @@ public final class RepairFollower {
         return work != null && work.getCommitMillis() < context.lossMillis;
     }
 
+    /** Returns whether the sweep of {@code commit} releases what it holds. A lost sweep may have done so already. */
+    boolean releasesHeldWork(Commit commit) {
+        return commit.releasesHeld() && !isWorkRepeatedAfterLoss();
+    }
+
     public void onReconcilerEnded() {
         addProgress();
         if (work != null && workStarted) {

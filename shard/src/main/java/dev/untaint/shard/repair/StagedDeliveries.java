@@ -71,7 +71,7 @@ final class StagedDeliveries {
                 && repair.session.isDispatching(repair.context.getMonotonicMillis())
                 && pacer.hasCapacity()) {
             HeldChild child = readFirstDelivery().createHeldChild(commit.epoch());
-            if (!commit.releasesHeld()) {
+            if (!repair.releasesHeldWork(commit)) {
                 repair.heldChildren.holdChild(child);
             } else if (!repair.heldChildren.tryRelease(child)) {
                 return;

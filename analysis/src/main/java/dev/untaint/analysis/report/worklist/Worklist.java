@@ -198,7 +198,7 @@ public final class Worklist {
         lossMillis = Math.max(lossMillis, timeMillis);
     }
 
-    boolean hasLossSince(long timeMillis) {
+    public boolean hasLossSince(long timeMillis) {
         return lossMillis >= timeMillis;
     }
 

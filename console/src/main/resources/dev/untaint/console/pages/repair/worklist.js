@@ -63,7 +63,7 @@ const MEANINGS_BY_OUTCOME = {
 };
 
 const OTHER_ID_TEXT =
-  "The original of this restored cluster may have executed it under another id: ask the receiver by payload. ";
+  "Before a restore or an accepted loss, a cluster may have executed it under another id: ask the receiver by payload. ";
 
 /** New runs add rows of the last status at any time, so those are released only singly. */
 const RELEASABLE_STATUSES = [...HELD_STATUSES, "changed_effect"];
@@ -202,13 +202,14 @@ export function renderWorklistTab(context) {
       title: `Release ${subject}?`,
       description: [
         scope.service !== undefined && `Service ${scope.service}, type ${scope.type}. `,
-        mayHaveOtherId && OTHER_ID_TEXT,
+        mayHaveOtherId && `${OTHER_ID_TEXT}A release confirms that it was not executed. `,
         "What you release runs when it is due, or at once. That cannot be undone, and can repeat an action that was already attempted.",
       ],
       fields: [{ name: "note", label: "Why it is released", isRequired: true }],
       confirmLabel: "Release",
       async onConfirm({ note }) {
-        const { released, skipped } = await postJson(`${path}/releases`, { ...scope, note }).finally(reloadItems);
+        const body = { ...scope, note, ...(mayHaveOtherId && { executed: false }) };
+        const { released, skipped } = await postJson(`${path}/releases`, body).finally(reloadItems);
         if (released !== expectedCount)
           throw new Error(
             `Released ${formatCount(released)}, not ${formatCount(expectedCount)}. ${skipped > 0 ? `Skipped ${formatCount(skipped)} that the original of this restored cluster may have executed under another id: release those singly. ` : ""}Go back, and check the rows.`,

@@ -6,8 +6,10 @@ import dev.untaint.analysis.report.worklist.WorklistView;
 import dev.untaint.control.coordinator.AuditEntry;
 import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.Fork;
@@ -161,6 +163,7 @@ public final class WorklistEndpoints {
         boolean anyState = context.queryParam("open") == null;
         Predicate<JsonNode> filter = services.createFilter(context, RepairList.EFFECTS.getFilters())
                 .and(row -> anyState || open == row.path("open").asBoolean());
+        Predicate<JsonNode> mayHaveOtherId = createOtherIdCheck().or(createLostReleaseCheck(context, section, view));
         if (!Lists.isPaged(context)) {
             local.submit(
                     context,
@@ -173,11 +176,12 @@ public final class WorklistEndpoints {
             Json.respond(
                     context,
                     section.convertResponse(markOtherIds(
-                            section.readPage(view, context.queryParam("cursor"), Lists.getLimit(context), filter))));
+                            section.readPage(view, context.queryParam("cursor"), Lists.getLimit(context), filter),
+                            mayHaveOtherId)));
         } else {
             RowJson.setGapHeaders(context, section.gaps());
             Lists.respond(context, RowJson.addGapColumn(COLUMNS, section.gaps()), (cursor, limit) -> {
-                Lists.Page page = markOtherIds(section.readPage(view, cursor, limit, filter));
+                Lists.Page page = markOtherIds(section.readPage(view, cursor, limit, filter), mayHaveOtherId);
                 if (!section.gaps().isEmpty()) {
                     page.items().forEach(RowJson::markIncomplete);
                 }
@@ -224,9 +228,9 @@ public final class WorklistEndpoints {
         if (request.reviewedTotal != null
                 || request.reviewedOpen != null
                 || request.reviewedDigest != null
-                || request.executed != null) {
+                || Boolean.TRUE.equals(request.executed)) {
             throw ApiException.createInvalid(
-                    "executed, reviewed_digest, reviewed_total and reviewed_open apply only to a sign-off");
+                    "executed: true, reviewed_digest, reviewed_total and reviewed_open apply only to a sign-off");
         }
         try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) {
             submitRelease(context, request, note, lease.result());
@@ -241,10 +245,7 @@ public final class WorklistEndpoints {
         Set<Long> ids = request.effectIds == null
                 ? Set.of()
                 : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
-        RepairStatus status = local.getStatus(Parameters.getRepairId(context));
-        if (ids.isEmpty()
-                && (status.repair().kind() == RepairKind.REAPPLY
-                        || Confirmation.mayRepeatLostRelease(status.counts()))) {
+        if (mayHaveLostRelease(context, worklist) && (ids.isEmpty() || request.executed == null)) {
             throw ApiException.createConflict("nothing is released: " + Confirmation.LOST_RELEASE_TEXT);
         }
         HeldReleases releases = createReleases(context, section, view);
@@ -303,10 +304,28 @@ public final class WorklistEndpoints {
                 && !forks.getFirst().isInBackup(WorklistSection.getEffectId(row));
     }
 
-    private Lists.Page markOtherIds(Lists.Page page) {
-        page.items().stream()
-                .filter(createOtherIdCheck())
-                .forEach(row -> ((ObjectNode) row).put(OTHER_ID_MEMBER, true));
+    /** Returns whether an accepted loss may have dropped a release or a sign-off of the work that a row holds. */
+    private boolean mayHaveLostRelease(Context context, Worklist worklist) {
+        RepairStatus status = local.getStatus(Parameters.getRepairId(context));
+        Repair repair = status.repair();
+        return repair.kind() == RepairKind.REAPPLY
+                || Confirmation.mayRepeatLostRelease(status.counts())
+                || Objects.requireNonNull(repair.findCommit()).isAdopted()
+                || worklist.hasLossSince(repair.createdMillis() - Timestamps.MAX_SKEW_MILLIS);
+    }
+
+    /** Matches the open rows that can be released, if {@link #mayHaveLostRelease}. */
+    private Predicate<JsonNode> createLostReleaseCheck(Context context, WorklistSection section, WorklistView view) {
+        if (!mayHaveLostRelease(context, section.worklist())) {
+            return _ -> false;
+        }
+        HeldReleases releases = createReleases(context, section, view);
+        return row -> row.path("open").asBoolean()
+                && releases.isReleasable(WorklistSection.getEffectId(row), WorklistSection.getCategory(row));
+    }
+
+    private static Lists.Page markOtherIds(Lists.Page page, Predicate<JsonNode> mayHaveOtherId) {
+        page.items().stream().filter(mayHaveOtherId).forEach(row -> ((ObjectNode) row).put(OTHER_ID_MEMBER, true));
         return page;
     }
 
