@@ -1878,7 +1878,7 @@ components:
         reconciled: {type: boolean, description: 'Only if its type has a reconciler: whether that books, or has booked, the difference.'}
         error: {type: string, description: 'Of a `reconciliation_failed` row.'}
         cause_effect_id: {type: string, description: 'Of a `missing_consequence` row.'}
-        may_have_other_id: {type: boolean, description: 'The outcome is unknown, and the original of this restored cluster may have executed the effect under another id.'}
+        may_have_other_id: {type: boolean, description: 'The outcome is unknown: before a restore or an accepted loss, a cluster may have executed it under another id.'}
         list_incomplete: {type: boolean}
 
     Violation:
@@ -2148,7 +2148,7 @@ components:
         reviewed_digest: {type: integer, description: 'The sum of the `digest`s of the rows or the categories.'}
         reviewed_total: {type: integer}
         reviewed_open: {type: integer}
-        executed: {type: boolean, description: 'For a sign-off: whether the effects with `outcome: unknown` were executed. Required if it covers any.'}
+        executed: {type: boolean, description: 'For a sign-off: whether the effects with `outcome: unknown` were executed. Required if it covers any. A release after an accepted loss may need false.'}
 
     Released:
       type: object
