@@ -6,16 +6,15 @@
 
 **Cause.** [An earlier fix](set-in-output-stops-replay.md) sorted four classes of set. Any other order that differs between JVMs still failed the comparison with the record.
 
-**Fix.** The comparison no longer depends on order (`OutputDigests`). That of members never counts. That of arrays does not count if the output has a set that is no `SequencedSet`.
+**Fix.** The comparison no longer depends on order (`OutputDigests`). That of members never counts. That of a set that is no `SequencedSet` does not either.
 A rerun with an equal output gets the recorded bytes, if its own record has them. That also keeps the requests of 0.3.0 with a `Set.of`.
 
 | option | why not |
 |---|---|
 | Sort more classes | A view hides its class, and sorting an ordered one has once credited another account. |
 | Ignore the order of all arrays | Code that ranks a list differently would count as reproducing the call. |
-| Parse the recorded output with its type | A callee's output is only in its caller's record, so each binding would have to carry it. |
+| Ignore the order of all arrays of an output that has a set | This was the first fix, and [hid a reordered list](set-hides-reordered-list.md). |
 
-**Cost.** A binding's digest has 8 bytes instead of 4. In an output with a set, the order of its lists is not checked either.
-A callee that runs again may reply in the order of its present JVM, and its caller then runs on that, as it would have live.
+**Cost.** A binding's digest has 8 bytes instead of 4.
 
 **Test.** `ReplayedHandlersTest.reproducesAnOutputUpToTheOrderOfItsMembersAndSets`.

@@ -4,7 +4,6 @@ import dev.untaint.api.InvalidRequestException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -78,11 +77,13 @@ public final class JsonCodec {
         return encode(value, isResponse ? writer.without(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID) : writer);
     }
 
-    /** Returns whether the output {@code value} has a set of several elements that does not declare an order. */
-    public static boolean containsSet(@Nullable Object value) {
-        AtomicBoolean hasSet = new AtomicBoolean();
-        encode(value, OUTPUT_WRITER.withAttribute(SortingSerializer.SET_FLAG, hasSet));
-        return hasSet.get();
+    /**
+     * Encodes an output or a response with a space after the opening bracket of each set of several elements that does
+     * not declare an order. Such a set is not sorted.
+     */
+    public static byte[] encodeWithMarkedSets(@Nullable Object value, boolean isResponse) {
+        ObjectWriter writer = isResponse ? RESPONSE_WRITER : OUTPUT_WRITER;
+        return encode(value, writer.withAttribute(SortingSerializer.MARK_SETS_ATTRIBUTE, true));
     }
 
     /** Encodes each map in its iteration order, in which it reads back. */

@@ -11,7 +11,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -41,8 +40,8 @@ import tools.jackson.databind.type.TypeFactory;
 final class SortingSerializer extends StdContainerSerializer<Object> {
     record Entry(@Nullable BigDecimal number, String json) {}
 
-    /** The attribute with an {@link AtomicBoolean}, which a set without a declared order sets. */
-    static final String SET_FLAG = "untaint.hasSet";
+    /** See {@link JsonCodec#encodeWithMarkedSets}. */
+    static final String MARK_SETS_ATTRIBUTE = "untaint.markSets";
 
     static final Comparator<Entry> ORDER = Comparator.comparing(
                     Entry::number, Comparator.nullsLast(Comparator.naturalOrder()))
@@ -157,8 +156,8 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
 
     @Override
     public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
-        flagSet(value, context);
-        if (keepsOrder(value)) {
+        boolean isMarked = isMarkedSet(value, context);
+        if (!isMarked && keepsOrder(value)) {
             delegate.serialize(value, generator, context);
             return;
         }
@@ -167,6 +166,10 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
             delegate.serialize(value, buffer, context);
         }
         String json = unsorted.toString(StandardCharsets.UTF_8);
+        if (isMarked) {
+            generator.writeRawValue(json.charAt(0) + " " + json.substring(1));
+            return;
+        }
         generator.writeRawValue(splitEntries(json).stream()
                 .sorted(ORDER)
                 .map(Entry::json)
@@ -176,8 +179,7 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
     @Override
     public void serializeWithType(
             Object value, JsonGenerator generator, SerializationContext context, TypeSerializer types) {
-        flagSet(value, context);
-        if (keepsOrder(value)) {
+        if (!isMarkedSet(value, context) && keepsOrder(value)) {
             delegate.serializeWithType(value, generator, context, types);
         } else {
             // The shape of a scalar leaves the brackets to serialize.
@@ -188,13 +190,11 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
         }
     }
 
-    private static void flagSet(Object value, SerializationContext context) {
-        if (value instanceof Set<?> set
+    private static boolean isMarkedSet(Object value, SerializationContext context) {
+        return value instanceof Set<?> set
                 && set.size() > 1
                 && !(set instanceof SequencedSet)
-                && context.getAttribute(SET_FLAG) instanceof AtomicBoolean flag) {
-            flag.set(true);
-        }
+                && context.getAttribute(MARK_SETS_ATTRIBUTE) != null;
     }
 
     private boolean keepsOrder(Object value) {

@@ -29,8 +29,8 @@ final class HandlerInvoker {
         }
 
         @Override
-        public boolean containsSet() {
-            return JsonCodec.containsSet(value);
+        public byte[] encodeWithMarkedSets() {
+            return JsonCodec.encodeWithMarkedSets(value, isResponse);
         }
     }
 

@@ -169,8 +169,9 @@ class ReplayedHandlersTest {
 
     static List<Arguments> listReorderedOutputs() {
         String names = "['b','a','c']";
+        Set<String> view = Collections.unmodifiableSet(Set.of("a", "b", "c"));
         return List.of(
-                Arguments.of(Collections.unmodifiableSet(Set.of("a", "b", "c")), names, true),
+                Arguments.of(view, names, true),
                 Arguments.of(Map.of("a", 1, "b", 1, "c", 1).keySet(), names, true),
                 Arguments.of(Map.of(Locale.GERMAN, List.of(1, 2), Locale.FRENCH, 3), "{'fr':3,'de':[1,2]}", true),
                 Arguments.of(Map.of(Locale.GERMAN, List.of(1, 2), Locale.FRENCH, 3), "{'de':[1,2],'fr':3}", true),
@@ -178,6 +179,16 @@ class ReplayedHandlersTest {
                 Arguments.of(Map.of("a", 1, "b", 2), "{'a':2,'b':1}", false),
                 Arguments.of(Set.of("a", "b", "d"), names, false),
                 Arguments.of(Set.of("a,b", "c"), "['b,a','c']", false),
+                Arguments.of(Map.of("set", view, "list", List.of(1, 2)), "{'set':" + names + ",'list':[1,2]}", true),
+                Arguments.of(Map.of("set", view, "list", List.of(1, 2)), "{'set':" + names + ",'list':[2,1]}", false),
+                Arguments.of(List.of(view, List.of(1, 2)), "[" + names + ",[1,2]]", true),
+                Arguments.of(List.of(view, List.of(1, 2)), "[" + names + ",[2,1]]", false),
+                Arguments.of(List.of(view, List.of(1, 2)), "[[1,2]," + names + "]", false),
+                Arguments.of(Set.of(List.of(1, 2), List.of(3, 4), List.of(5)), "[[3,4],[1,2],[5]]", true),
+                Arguments.of(Set.of(List.of(1, 2), List.of(3, 4), List.of(5)), "[[4,3],[1,2],[5]]", false),
+                Arguments.of(Set.of(view, Set.of("d"), Set.of()), "[['d'],[]," + names + "]", true),
+                Arguments.of(Set.of(Map.of("set", view)), "[{'set':" + names + "}]", true),
+                Arguments.of(Set.of(view, List.of(1, 2)), "[[2,1]," + names + "]", false),
                 Arguments.of(new TreeSet<>(List.of("a", "b", "c")), names, false),
                 Arguments.of(List.of("a", "b", "c"), names, false));
     }

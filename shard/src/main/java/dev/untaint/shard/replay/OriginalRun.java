@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -238,14 +237,14 @@ final class OriginalRun extends HandlerRun {
 
     /**
      * Returns whether {@code actual} is the recorded output. A rerun with the same output gets the recorded bytes if
-     * they are known. A caller's record gives only a digest, but earlier releases' hash order can be repeated.
+     * they are known. Otherwise there is only a digest, for which earlier releases' hash order can be repeated.
      */
     private boolean matchOutput(RecordedOutput actual, StepResult result) {
         byte[] recordedBody = actual.outcome() == Outcome.OK ? recorded.output() : null;
         if (recordedBody != null && !Arrays.equals(recordedBody, actual.body())) {
             encodings.addOutput(recordedBody, actual.body());
         }
-        if (isRecordedOutput(actual, Long::equals)) {
+        if (isRecordedOutput(actual)) {
             return true;
         }
         StepResult.OutputValue value = result instanceof StepResult.Return end ? end.value() : null;
@@ -253,25 +252,23 @@ final class OriginalRun extends HandlerRun {
             return false;
         }
         var unsorted = new RecordedOutput(Outcome.OK, value.encodeInHashOrder());
-        if (isRecordedOutput(unsorted, Long::equals)) {
+        if (isRecordedOutput(unsorted)) {
             encodings.addOutput(Objects.requireNonNullElse(recordedBody, unsorted.body()), actual.body());
             output = unsorted;
             return true;
         }
-        return isRecordedOutput(actual, OutputDigests::matchUnordered) && value.containsSet();
+        return recordedBody != null
+                && recorded.matchesReply(new RecordedOutput(Outcome.OK, recordedBody))
+                && OutputDigests.matchUpToSetOrder(recordedBody, actual.body(), value.encodeWithMarkedSets());
     }
 
-    private boolean isRecordedOutput(RecordedOutput candidate, BiPredicate<Long, Long> matchesDigest) {
+    private boolean isRecordedOutput(RecordedOutput candidate) {
         byte[] body = candidate.outcome() == Outcome.OK ? recorded.output() : null;
-        boolean hasOtherBody = body != null && !Arrays.equals(body, candidate.body());
-        if (recorded.replyDigest() == 0 && !hasOtherBody) {
-            return true;
-        }
-        long digest = ItemResult.digestOutput(candidate);
-        return (recorded.replyDigest() == 0 || matchesDigest.test(recorded.replyDigest(), digest))
+        return recorded.matchesReply(candidate)
                 && (body == null
-                        || !hasOtherBody
-                        || matchesDigest.test(ItemResult.digestOutput(new RecordedOutput(Outcome.OK, body)), digest));
+                        || Arrays.equals(body, candidate.body())
+                        || ItemResult.digestOutput(new RecordedOutput(Outcome.OK, body))
+                                == ItemResult.digestOutput(candidate));
     }
 
     private void addUnknownReads(List<Op> recordedOps, List<Op> ops) {

@@ -10,6 +10,7 @@ import dev.untaint.analysis.replay.state.Original;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.CallId;
 import dev.untaint.model.record.CallOwner;
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.ResumePoint;
 import dev.untaint.model.replay.CallAddress;
@@ -20,6 +21,7 @@ import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.OutputDigests;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.ReplyShift;
@@ -167,6 +169,9 @@ final class Callees {
                             input,
                             original == null ? null : original.input(),
                             hasReply ? ItemResult.digestOutput(Objects.requireNonNull(reply)) : 0,
+                            reply != null && reply.outcome() == Outcome.OK && OutputDigests.mayContainSet(reply.body())
+                                    ? reply.body()
+                                    : null,
                             order,
                             sleepFloorMillis,
                             lastTimestamp)));

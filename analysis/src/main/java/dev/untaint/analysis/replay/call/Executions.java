@@ -244,7 +244,9 @@ final class Executions {
                 Objects.requireNonNull(input),
                 steps,
                 last.callOutcome(),
-                last.output(),
+                last.output() != null || data.links.binding == null
+                        ? last.output()
+                        : data.links.binding.originalReply(),
                 getReplyDigest(data),
                 randomSeed,
                 data.furtherReads);

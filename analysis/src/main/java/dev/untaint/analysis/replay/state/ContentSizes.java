@@ -97,7 +97,11 @@ public final class ContentSizes {
     }
 
     private static long countBytes(@Nullable CallBinding binding) {
-        return binding == null ? 0 : countBytes(binding.input()) + countBytes(binding.originalInput());
+        return binding == null
+                ? 0
+                : countBytes(binding.input())
+                        + countBytes(binding.originalInput())
+                        + countBytes(binding.originalReply());
     }
 
     private static long countBytes(@Nullable SendBinding sent) {
