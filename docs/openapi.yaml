@@ -18,7 +18,7 @@ paths:
         - $ref: '#/components/parameters/handler'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
-        - $ref: '#/components/parameters/node_group'
+        - $ref: '#/components/parameters/group'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/format'
@@ -58,7 +58,7 @@ paths:
         - $ref: '#/components/parameters/writes'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/to'
-        - $ref: '#/components/parameters/node_group'
+        - $ref: '#/components/parameters/group'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/format'
@@ -452,9 +452,10 @@ paths:
   /v1/repairs/{id}/replayed:
     get:
       tags: [Reports]
-      description: Each honest request that a replay keeps. It has no pages.
+      description: Each honest request that a replay keeps.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: restored, in: query, schema: {type: boolean}}
         - $ref: '#/components/parameters/service'
         - $ref: '#/components/parameters/handler'
         - $ref: '#/components/parameters/principal'
@@ -465,10 +466,15 @@ paths:
         - $ref: '#/components/parameters/format'
       responses:
         '200':
-          description: One row per line
+          description: A stream of rows, or with `limit` a page
           content:
             application/jsonl: {schema: {$ref: '#/components/schemas/ReplayedRequest'}}
             text/csv: {}
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                properties: {items: {type: array, items: {$ref: '#/components/schemas/ReplayedRequest'}}}
+        '202': {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/Error'}
 
   /v1/repairs/{id}/responses:
@@ -760,7 +766,7 @@ paths:
         - $ref: '#/components/parameters/service'
         - $ref: '#/components/parameters/key'
         - $ref: '#/components/parameters/field'
-        - $ref: '#/components/parameters/node_group'
+        - $ref: '#/components/parameters/group'
       responses:
         '200':
           description: OK
@@ -1120,9 +1126,9 @@ paths:
   /v1/checkpoints:
     post:
       tags: [Cluster]
-      description: Seals the history of every log group.
+      description: Seals the history of every log group, or of `group`.
       parameters:
-        - $ref: '#/components/parameters/node_group'
+        - $ref: '#/components/parameters/group'
       responses:
         '200':
           description: OK
@@ -1406,7 +1412,6 @@ components:
     format: {name: format, in: query, schema: {enum: [jsonl, csv]}, description: The form of a stream.}
     from: {name: from, in: query, schema: {type: string}}
     group: {name: group, in: query, schema: {type: integer}, description: 'One log group, for exporting in parallel. If a row of the list needs several groups, group 0 has all rows.'}
-    node_group: {name: group, in: query, schema: {type: integer}, description: "One log group's part, in a form of its own. It needs the root token."}
     handler: {name: handler, in: query, schema: {type: string}, description: '`NAME` or `SERVICE/NAME`.'}
     key: {name: key, in: query, schema: {type: string}}
     key_slice: {name: key_slice, in: query, schema: {type: string}, description: '`I/N` keeps one of N disjoint sets of keys, from 0.'}
@@ -1656,7 +1661,7 @@ components:
     Exclusion:
       $ref: '#/components/schemas/IdLists'
       properties:
-        handlers: {type: array, items: {type: string}, description: 'Each `SERVICE/NAME`.'}
+        handlers: {type: array, items: {type: string}, description: 'Each `NAME` or `SERVICE/NAME`.'}
 
     Selector:
       description: 'admin-api.md has the rules.'
@@ -1685,7 +1690,7 @@ components:
         excluded_requests: {type: integer}
         unknown_request_ids: {type: array, items: {type: string}}
         unknown_trace_ids: {type: array, items: {type: string}}
-        warnings: {type: array, items: {type: string}, description: The parts of the selector that have no effect.}
+        warnings: {type: array, items: {type: string}, description: The parts of the selector that have no effect or an unexpected one.}
         starts_at_retention: {type: boolean, description: The selector also applies to the work of expired requests.}
 
     TimeRange:

@@ -11,4 +11,4 @@ All were found by model-run testers, on real processes.
 | `state export --output FILE.csv` named an unknown parameter. | The server has no CSV of keys, whose fields vary. | A usage error names JSON Lines. | the same |
 | `state` refused `ü` in the C locale. | The launcher's list of commands lacked `state` and `abort`. | It has them. | `LauncherScriptTest` |
 | `format=jsonl` got 400. | The server knew it as `json`. | It accepts both. | `ListExportsTest` |
-| A bare name in `exclude.handlers` got 400. | Only `openapi.yaml` allowed it. | It says `SERVICE/NAME`, like the other documents. A bare name would keep that handler's forged work in every service. | |
+| A bare name in `exclude.handlers` got 400. | The resolver compared only qualified names. | A name matches in every service, as in `handler`, also that of an expired sender. The selection warns if several services have it. A first fix had only removed the promise. | `ListExportsTest`, `ExpiredAncestorTest` |

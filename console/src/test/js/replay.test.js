@@ -18,6 +18,7 @@ import {
 
 const HOUR_MILLIS = 3_600_000;
 const RESERVE = { op: "emit", type: "reservation", payload: "seat" };
+const COUNTS_WITHOUT_LIST = ["Corrected", "Already attempted", "Absent before", "Writes", "Requests tainted"];
 const INCREMENT_SERIAL = { op: "add", field: "serial", delta: 1 };
 
 /** @param {string} field @param {number} value */
@@ -40,6 +41,23 @@ function createSend(key, delayMillis) {
 async function hasChildRun(key) {
   const input = JSON.stringify({ ops: [{ op: "get", field: "ran" }] });
   return JSON.parse((await cluster.callService("auditor", "s0", key, "query", input)).body).results[0] === 1;
+}
+
+/** Returns the counts of the Summary on the page, each with its label, and its link or null. */
+async function listSummaryCounts() {
+  await tab.waitForText(/^Exposed queries\d+$/);
+  return tab.page.locator("main dd, main td.numeric").evaluateAll((cells) =>
+    cells
+      .filter((cell) => /^\d+$/.test(cell.textContent ?? ""))
+      .map((cell) => ({
+        label: (cell instanceof HTMLTableCellElement
+          ? cell.closest("table")?.querySelectorAll("th")[cell.cellIndex]
+          : cell.previousElementSibling
+        )?.textContent,
+        count: Number(cell.textContent),
+        href: cell.querySelector("a")?.getAttribute("href") ?? null,
+      })),
+  );
 }
 
 /** @param {string} principal */
@@ -88,6 +106,29 @@ describe("a replay in the console", () => {
       ],
     );
     assert.doesNotMatch(await tab.page.locator("main").innerText(), /allow_|keep_|--/);
+  });
+
+  it("links each count of the Summary to as many rows", async () => {
+    const counts = (await listSummaryCounts()).filter(({ label }) => !COUNTS_WITHOUT_LIST.includes(String(label)));
+    assert.ok(counts.length >= 20, JSON.stringify(counts));
+    for (const { label, count, href } of counts) {
+      assert.ok(href, `${label} has no link`);
+      await tab.page.goto(`${cluster.adminUrls[0]}/${href}`);
+      await tab.page.reload();
+      await tab.waitForText("Preview as of");
+      assert.equal(await tab.page.locator("main tbody tr").count(), count, `the rows of ${label} at ${href}`);
+    }
+    await openFragment("/repairs/1");
+  });
+
+  // An expected failure, for a known issue. It fails once one of these counts has a link.
+  it("links the counts for which no list exists", async () => {
+    const counts = await listSummaryCounts();
+    for (const expectedLabel of COUNTS_WITHOUT_LIST) {
+      const cell = counts.find(({ label }) => label === expectedLabel);
+      assert.ok(cell, `the Summary has no count ${expectedLabel}`);
+      assert.throws(() => assert.ok(cell.href), assert.AssertionError);
+    }
   });
 
   it("lists the moved request, the new children and the pinned write", async () => {
@@ -205,7 +246,8 @@ describe("a replay in the console", () => {
     await tab.clickButton("Apply…");
     await tab.waitForDialogText("These figures are incomplete: shard s0-0 did not answer.");
     await tab.getField("Release what the repair holds, at its commit").waitFor();
-    await tab.clickButton("Apply the repair");
+    await tab.clickButton("Go back");
+    await cluster.callAdmin("/repairs/3/apply", {});
     await tab.waitForText("The apply stopped, and no data changed");
     await tab.clickButton("Apply…");
     await tab.waitForDialogText("Waiting for s0-0 (down).");
@@ -238,6 +280,11 @@ describe("a replay in the console", () => {
     await tab.clickButton("Revert…");
     await tab.clickButton("Plan the revert");
     await tab.waitForMetric("Restored", "1");
+    await tab.page.getByRole("term").filter({ hasText: "Restored" }).locator("+ dd a").click();
+    assert.deepEqual(
+      (await tab.readTable("Kept requests")).map((row) => [row[2], row[5]]),
+      [["oscar", "yes"]],
+    );
     await tab.clickLink("Continue to apply");
     await tab.clickButton("Apply…");
     await tab.waitForDialogText("This revert restores 1 request that repair 4 removed. That includes the marked ones");
@@ -311,6 +358,36 @@ describe("a replay in the console", () => {
       const button = tab.page.getByRole("row", { name }).getByRole("button", { name: "Export CSV" });
       assert.match(await tab.downloadFile(button), /^"request_id",/);
     }
+  });
+
+  it("links the count of lost replies to their list", async () => {
+    await tab.page.route(/\/repairs\/1\/summary/, async (route) => {
+      const json = await (await route.fetch()).json();
+      if (json.lost_replies) json.lost_replies.total = 1;
+      await route.fulfill({ json });
+    });
+    await openFragment("/repairs/1");
+    await tab.clickLink("Review the lost replies");
+    await tab.waitForText("No reply was lost.");
+  });
+
+  it("offers the confirmation that a stopped shard requires, and commits with it", async () => {
+    await runCommand("owner", "s0", "flags", createSet("offer", 1));
+    await runCommand("eve", "s0", "flags", createSet("offer", 0));
+    await runCommand("buyer", "s1", "basket", createGuardedCall("offer", createEmit("offered")));
+    await planReplay("eve");
+    await tab.waitForMetric("Kept", "1");
+    await tab.clickLink("Continue to apply");
+    await tab.getButton("Apply…").waitFor();
+    await cluster.stopNode("s0-0");
+    await tab.clickButton("Apply…");
+    await tab.waitForDialogText("These figures are incomplete: shard s0-0 did not answer.");
+    assert.equal(await tab.page.locator("dialog input:invalid").count(), 1, "the number of required confirmations");
+    await tab.getField("Compensate these effects").check();
+    await tab.clickButton("Apply the repair");
+    await tab.waitForText("The repair is committed");
+    cluster.startNode("s0-0");
+    await tab.waitForText("The repair is done.");
   });
 
   it("had no script error", () => assert.deepEqual(tab.problems, []));

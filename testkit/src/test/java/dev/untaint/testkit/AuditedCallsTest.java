@@ -93,8 +93,12 @@ class AuditedCallsTest {
             List<LogNodeConfig> nodes = scripts.cluster().getClusterFile().getLogNodes();
 
             for (LogNodeConfig node : nodes) {
-                for (String list :
-                        List.of("history?group=1", "history/page?group=1&" + range, "history/replica/page?" + range)) {
+                for (String list : List.of(
+                        "history?group=1",
+                        "history/page?group=1&" + range,
+                        "history/replica/page?" + range,
+                        "requests?group=1",
+                        "key-history?service=s0&key=shop&group=1")) {
                     assertStatus(node, "GET /v1/" + list, token, 200);
                     assertThat(admin.getList("/v1/audit?action=export")
                                     .getFirst()
@@ -104,9 +108,13 @@ class AuditedCallsTest {
                 }
                 assertStatus(node, "GET /v1/history/offsets?group=1", token, 200);
                 assertStatus(node, "POST /v1/groups/1/accept-loss", token, 409);
-                assertStatus(node, "GET /v1/requests?group=1", token, 403);
+                assertStatus(node, "POST /v1/internal/checkpoints?group=1", token, 403);
+                assertStatus(node, "POST /v1/checkpoints?group=1", token, 200);
             }
-            assertThat(admin.getList("/v1/audit?action=export&actor=operator")).hasSize(3 * nodes.size());
+            assertThat(admin.getList("/v1/audit?action=export&actor=operator")).hasSize(5 * nodes.size());
+            assertThat(admin.getList("/v1/audit?action=checkpoint.create&actor=operator"))
+                    .hasSize(nodes.size())
+                    .allMatch(entry -> entry.path("details").asString().equals("group 1"));
         }
     }
 

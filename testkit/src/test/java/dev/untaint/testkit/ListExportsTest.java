@@ -3,6 +3,7 @@ package dev.untaint.testkit;
 import static dev.untaint.api.HandlerOption.PUBLIC;
 import static dev.untaint.api.HandlerOption.RESUBMITTABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.ExternalService;
@@ -12,12 +13,15 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The forms of the admin API's lists, and the list of external calls. */
 @Timeout(120)
@@ -58,7 +62,34 @@ class ListExportsTest {
                 .asString();
         try (var operator = new AdminClient(scripts.cluster().getClusterFile(), token)) {
             assertThat(operator.getList(repairPath + "/changes?group=0")).isNotEmpty();
+            for (String list :
+                    List.of("/v1/requests?from=2020-01-01T00:00:00Z", "/v1/key-history?service=s0&key=shop")) {
+                List<JsonNode> rows = new ArrayList<>(operator.getList(list + "&group=0"));
+                rows.addAll(operator.getList(list + "&group=1"));
+                assertThat(rows).as(list).isNotEmpty().containsExactlyInAnyOrderElementsOf(admin.getList(list));
+                assertThatThrownBy(() -> operator.getList(list + "&group=2")).hasMessageContaining("must be below 2");
+            }
+            String explanation = repairPath + "/explain?request_id="
+                    + admin.getList(repairPath + "/undone")
+                            .getFirst()
+                            .path("request_id")
+                            .asString();
+            assertThat(operator.get(explanation + "&group=1")).isEqualTo(admin.get(explanation));
         }
+    }
+
+    @Test
+    void exclusionAcceptsAHandlerWithoutItsService() throws InterruptedException {
+        scripts.runCommand("trudy", "other", Op.set("rate", 1));
+        List<JsonNode> selections = new ArrayList<>();
+        for (String handler : List.of("command", "s0/command")) {
+            var selector = Map.of("principal", "trudy", "exclude", Map.of("handlers", List.of(handler)));
+            selections.add(admin.post("/v1/selections", Map.of("selector", selector)));
+        }
+
+        assertThat(selections)
+                .extracting(selection -> selection.required("excluded_requests").asInt())
+                .containsExactly(1, 1);
     }
 
     @Test

@@ -371,6 +371,8 @@ public final class SelectorResolver {
             return new LongOpenHashSet();
         }
         Set<String> knownHandlers = listHandlers(requests).collect(Collectors.toSet());
+        Map<String, List<String>> qualifiedHandlersByName = listHandlers(requests)
+                .collect(Collectors.groupingBy(handler -> handler.substring(handler.indexOf('/') + 1)));
         refuseUnknown(
                 "request_ids",
                 formatIds(
@@ -383,9 +385,17 @@ public final class SelectorResolver {
                 "handlers",
                 exclusions.handlers().stream()
                         .filter(name -> !knownHandlers.contains(name)
+                                && !qualifiedHandlersByName.containsKey(name)
                                 && requests.values().stream()
                                         .noneMatch(found -> hasExpiredHandler(found, requests, List.of(name)))));
         Set<String> handlers = Set.copyOf(exclusions.handlers());
+        addWarning(
+                "handlers that are excluded by a name which several services have",
+                exclusions.handlers().stream()
+                        .distinct()
+                        .map(name -> qualifiedHandlersByName.getOrDefault(name, List.of()))
+                        .filter(matches -> matches.size() > 1)
+                        .flatMap(List::stream));
         LongSet excludedIds = findDescendants(
                 requests,
                 found -> Arrays.binarySearch(exclusions.requestIds(), found.getId()) >= 0
@@ -394,7 +404,8 @@ public final class SelectorResolver {
                                 >= 0
                         || hasExpiredHandler(found, requests, exclusions.handlers())
                         || (found.rootCall() != null
-                                && handlers.contains(found.rootCall().getQualifiedHandler())));
+                                && (handlers.contains(found.rootCall().getQualifiedHandler())
+                                        || handlers.contains(found.rootCall().handler()))));
         // A containment may mark a named request that lies outside the selection.
         Arrays.stream(exclusions.requestIds()).forEach(excludedIds::add);
         excludeReplacements(requests, candidateIds, excludedIds);

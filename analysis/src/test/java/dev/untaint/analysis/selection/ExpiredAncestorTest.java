@@ -144,6 +144,23 @@ class ExpiredAncestorTest {
     }
 
     @Test
+    void excludedNameMatchesInEveryServiceAndAnExpiredSender() throws InterruptedException {
+        addChildOfExpiredSender("refund");
+        addRequest(Ids.NONE, "transfer");
+        FoundRequest transfer = requests.removeLast();
+        requests.add(new FoundRequest(
+                transfer.request(),
+                new FoundRequest.RootCall("bank", "key", "transfer", new byte[0]),
+                transfer.ancestry()));
+
+        Resolution resolution = resolveSelection(
+                SELECTOR, new Selection.Exclusions(new long[0], List.of(), List.of("transfer", "refund")));
+
+        assertThat(resolution.markedIds()).containsExactly(forgedId);
+        assertThat(resolution.warnings()).anyMatch(warning -> warning.endsWith("(2): bank/transfer, ledger/transfer"));
+    }
+
+    @Test
     void handlerOfAnExpiredSenderMarksItsChild() throws InterruptedException {
         long childId = addChildOfExpiredSender("set_rate");
         addChildOfExpiredSender("transfer");

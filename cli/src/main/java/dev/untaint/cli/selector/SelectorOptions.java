@@ -74,7 +74,7 @@ public final class SelectorOptions {
             description = "Repeatable.")
     List<String> excludedTraceIds = new ArrayList<>();
 
-    @Option(names = "--exclude-handler", paramLabel = "SERVICE/HANDLER", description = "Repeatable.")
+    @Option(names = "--exclude-handler", paramLabel = "[SERVICE/]HANDLER", description = "Repeatable.")
     List<String> excludedHandlers = new ArrayList<>();
 
     @Option(names = "--exclude-file", paramLabel = "FILE", description = "Ids to exclude, as for --ids-file.")

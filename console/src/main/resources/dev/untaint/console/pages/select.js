@@ -50,7 +50,7 @@ const EXCLUSION_FIELDS = [
     apiName: "selector.exclude.handlers",
     label: "Excluded handlers",
     type: "textarea",
-    placeholder: "service/handler, one per line",
+    placeholder: "handler or service/handler, one per line",
   },
   {
     name: "excluded_request_ids",

@@ -3,6 +3,7 @@
 import { createElement } from "./dom.js";
 import { createBadge, createEmptyState } from "./layout.js";
 import {
+  createLink,
   formatCount,
   renderHandler,
   renderId,
@@ -45,6 +46,15 @@ export function createTextColumn(title, member) {
 /** @template {string} M @param {string} title @param {M} member @returns {Column<Record<M, number | null>>} */
 export function createCountColumn(title, member) {
   return { title, render: (row) => formatCount(row[member]), isNumeric: true };
+}
+
+/**
+ * A count that links to its rows in the list at path.
+ * @template Row @param {string} title @param {(row: Row) => number} getCount @param {string} path
+ * @param {(row: Row) => Query} getQuery @returns {Column<Row>}
+ */
+export function createCountLinkColumn(title, getCount, path, getQuery) {
+  return { title, render: (row) => createLink(formatCount(getCount(row)), path, getQuery(row)), isNumeric: true };
 }
 
 export const SERVICE_COLUMN = createTextColumn("Service", "service");

@@ -10,7 +10,7 @@ import java.util.List;
  * to the work of expired requests, which the resolution could not find.
  *
  * @param excludedTraceIds sorted
- * @param excludedHandlers each as {@code service/name}
+ * @param excludedHandlers each as {@code service/name}, or as a name that matches in every service
  */
 public record ChildFilter(RootCallFilter rootCall, List<TraceId> excludedTraceIds, List<String> excludedHandlers) {
     static final ChildFilter NONE = new ChildFilter(RootCallFilter.NONE, List.of(), List.of());
@@ -37,7 +37,7 @@ public record ChildFilter(RootCallFilter rootCall, List<TraceId> excludedTraceId
     public static Match matchHandlers(List<String> handlers, Ancestry ancestry) {
         return ancestry.entries().stream()
                 .map(entry -> entry.isKnown() || handlers.isEmpty()
-                        ? Match.of(handlers.stream().anyMatch(entry::hasQualifiedHandler))
+                        ? Match.of(handlers.stream().anyMatch(name -> new RootCallFilter(null, name).matches(entry)))
                         : Match.UNKNOWN)
                 .reduce(Match.NO, Match::or);
     }

@@ -119,7 +119,7 @@ public final class ClusterMonitor implements AutoCloseable {
 
     private JsonNode sealGroup(int group) {
         try {
-            return admin.postUnsequenced("/v1/checkpoints?group=" + group, Map.of());
+            return admin.postUnsequenced("/v1/internal/checkpoints?group=" + group, Map.of());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new BenchmarkException("interrupted while sealing group " + group, e);

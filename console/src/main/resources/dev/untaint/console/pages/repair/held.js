@@ -3,7 +3,7 @@
 import { createAsyncView } from "../../ui/async-view.js";
 import { createBadge, createCard, createNotice, renderGaps } from "../../ui/layout.js";
 import { createCountColumn, createTable } from "../../ui/table.js";
-import { createLink, formatQuantity, renderText } from "../../ui/text.js";
+import { createLink, formatCount, formatQuantity, renderText } from "../../ui/text.js";
 import { findWorklistSummary } from "./reopened.js";
 
 /** The status's findings would not do: they include the children of earlier repairs. @param {Api.Summary} summary */
@@ -56,19 +56,18 @@ export function createReportStatusColumn({ epoch }) {
 /** @param {Api.Summary} summary @param {string} path */
 export function renderHeldCounts(summary, path) {
   const rows = listHeldWork(summary);
+  /** @param {Content} content @param {(typeof rows)[0]} row */
+  const createRowsLink = (content, { isChild, service, name }) =>
+    createLink(content, `${path}/${isChild ? "new-children" : "effects"}`, {
+      service,
+      [isChild ? "handler" : "type"]: name,
+      status: "held",
+    });
   /** @type {Column<(typeof rows)[0]>[]} */
   const columns = [
     { title: "Kind", render: ({ isChild }) => (isChild ? "child request" : "effect") },
-    {
-      title: "Type or handler",
-      render: ({ isChild, service, name }) =>
-        createLink(renderText(`${service}/${name}`), `${path}/${isChild ? "new-children" : "effects"}`, {
-          service,
-          [isChild ? "handler" : "type"]: name,
-          status: "held",
-        }),
-    },
-    createCountColumn("Held", "held"),
+    { title: "Type or handler", render: (row) => createRowsLink(renderText(`${row.service}/${row.name}`), row) },
+    { title: "Held", isNumeric: true, render: (row) => createRowsLink(formatCount(row.held), row) },
     createCountColumn("Already attempted", "attempted"),
   ];
   const [title, description] = summary.committed

@@ -1,7 +1,7 @@
 // The parts of a summary that say what a repair does to honest requests.
 
 import { createCard, createColumns, createDescriptionList, createNotice } from "../../ui/layout.js";
-import { createCountColumn, createTable, HANDLER_COLUMN } from "../../ui/table.js";
+import { createCountLinkColumn, createTable, HANDLER_COLUMN } from "../../ui/table.js";
 import { createLink, formatCount, formatQuantity, renderText, renderTime } from "../../ui/text.js";
 import { createReportStatusColumn } from "./held.js";
 
@@ -38,20 +38,21 @@ function describeReplayable({ replayable }, repair) {
 export function renderHonestTotals({ honest_requests: honest, repair, restorations }, path) {
   if (honest === null) return null;
   if (!repair.replay) {
-    const loss = `This removal loses ${formatQuantity(honest.lost, "honest request")}.`;
+    const loss = createLink(formatQuantity(honest.lost, "honest request"), `${path}/requests`, { marked: "false" });
     return (
       honest.lost > 0 &&
       restorations.length === 0 &&
-      createNotice("warning", `${loss} ${describeReplayable(honest, repair)}`)
+      createNotice("warning", "This removal loses ", loss, `. ${describeReplayable(honest, repair)}`)
     );
   }
   return createCard(
     repair.mode === "revert" ? "Honest and marked requests" : "Honest requests",
-    "Kept requests run again or are restored. Corrected ones then write, send, emit or return something else. Export has them, as Replayed requests.",
+    "Kept requests run again or are restored. Corrected ones then write, send, emit or return something else.",
     createDescriptionList("metrics", {
-      Kept: createLink(formatCount(honest.kept), `${path}/export`),
+      Kept: createLink(formatCount(honest.kept), `${path}/replayed`),
       Restored:
-        repair.target_repair_id != null && createLink(formatCount(repair.replay.restored_requests), `${path}/export`),
+        repair.target_repair_id != null &&
+        createLink(formatCount(repair.replay.restored_requests), `${path}/replayed`, { restored: "true" }),
       Corrected: formatCount(honest.corrected),
       "Other response": createLink(formatCount(honest.changed_responses), `${path}/responses`),
       "Now failing":
@@ -67,7 +68,12 @@ export function renderHonestRequests(honest, path) {
   /** @type {Column<(typeof honest.handlers)[0]>[]} */
   const handlerColumns = [
     HANDLER_COLUMN,
-    createCountColumn("Kept", "kept"),
+    createCountLinkColumn(
+      "Kept",
+      (row) => row.kept,
+      `${path}/replayed`,
+      ({ service, handler }) => ({ service, handler }),
+    ),
     {
       title: "Other response",
       isNumeric: true,
@@ -88,7 +94,12 @@ export function renderHonestRequests(honest, path) {
         }),
     },
     { title: "Period", render: (row) => [renderTime(row.from), " to ", renderTime(row.to)] },
-    createCountColumn("Requests", "requests"),
+    createCountLinkColumn(
+      "Requests",
+      (row) => row.requests,
+      `${path}/stopped`,
+      ({ service, handler, reason }) => ({ service, handler, reason }),
+    ),
   ];
   return createColumns(
     createCard(

@@ -98,7 +98,7 @@ export function renderRequestsTab(context) {
   const description = context.repair.replay
     ? [
         "The requests that the replay removes. Tainted ones are stopped, or are child requests that are no longer sent.",
-        context.repair.target_repair_id != null && " Export has the restored ones, among Replayed requests.",
+        context.repair.target_repair_id != null && " Kept has the restored ones.",
       ]
     : "Marked requests were selected. Tainted ones depended on them. Both are undone.";
   return createCard("Requests", description, list);
@@ -165,6 +165,16 @@ export function renderViolationsTab(context) {
     "Keys whose repaired values break a rule of their service, such as a negative balance.",
     list,
   );
+}
+
+/** @param {RepairContext} context */
+export function renderLostRepliesTab(context) {
+  const list = createReportList(context, [SERVICE_FILTER, { name: "principal", label: "Principal" }], {
+    path: `${context.path}/lost-replies`,
+    columns: REQUEST_COLUMNS,
+    emptyText: "No reply was lost.",
+  });
+  return createCard("Lost replies", "These calls of kept requests got no reply from a corrupted service.", list);
 }
 
 /** @param {RepairContext} context */

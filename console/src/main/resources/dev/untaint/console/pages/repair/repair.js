@@ -14,6 +14,7 @@ import {
   renderChangesTab,
   renderEffectsTab,
   renderExposedTab,
+  renderLostRepliesTab,
   renderRequestsTab,
   renderViolationsTab,
 } from "./lists.js";
@@ -21,6 +22,7 @@ import {
   renderMovedTab,
   renderNewChildrenTab,
   renderPinnedWritesTab,
+  renderReplayedTab,
   renderResponsesTab,
   renderStoppedTab,
 } from "./replay-lists.js";
@@ -31,6 +33,7 @@ import { renderWorklistTab } from "./worklist.js";
 const TABS = [
   { name: "summary", label: "Summary", render: renderSummaryTab },
   { name: "requests", label: "Requests", render: renderRequestsTab },
+  { name: "replayed", label: "Kept", render: renderReplayedTab, isRelevant: (repair) => repair.replay },
   { name: "responses", label: "Responses", render: renderResponsesTab, isRelevant: (repair) => repair.replay },
   { name: "stopped", label: "Stopped", render: renderStoppedTab, isRelevant: (repair) => repair.replay },
   { name: "moved", label: "Moved", render: renderMovedTab, isRelevant: (repair) => repair.moved_requests },
@@ -45,6 +48,8 @@ const TABS = [
   { name: "effects", label: "Effects", render: renderEffectsTab },
   { name: "violations", label: "Broken rules", render: renderViolationsTab },
   { name: "exposed", label: "Exposed queries", render: renderExposedTab },
+  // Only the summary knows whether it has rows, and then links to it.
+  { name: "lost-replies", label: "Lost replies", render: renderLostRepliesTab, isRelevant: () => false },
   { name: "explain", label: "Explain", render: renderExplainTab },
   { name: "apply", label: "Apply", render: renderApplyTab },
   { name: "worklist", label: "Worklist", render: renderWorklistTab, needsDone: true },

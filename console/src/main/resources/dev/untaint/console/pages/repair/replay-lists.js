@@ -34,6 +34,19 @@ function renderResponse(outcome, output) {
 }
 
 /** @param {RepairContext} context */
+export function renderReplayedTab(context) {
+  /** @type {Column<Api.Request & {restored: boolean}>[]} */
+  const columns = [...REQUEST_COLUMNS, { title: "Restored", render: (row) => (row.restored ? "yes" : "no") }];
+  const restoredFilter = { name: "restored", label: "Restored", options: { "": "any", true: "yes", false: "no" } };
+  const list = createReportList(context, [...REQUEST_FILTERS, restoredFilter], {
+    path: `${context.path}/replayed`,
+    columns,
+    emptyText: "No request runs again.",
+  });
+  return createCard("Kept requests", "These run again on corrected values, or are restored.", list);
+}
+
+/** @param {RepairContext} context */
 export function renderResponsesTab(context) {
   /** @type {Column<Api.ChangedResponse>[]} */
   const columns = [

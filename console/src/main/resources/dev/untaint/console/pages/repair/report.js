@@ -154,7 +154,7 @@ export function createReportView({ signal, path, repair }, render) {
       createNotice(
         "warning",
         `${formatQuantity(summary.lost_replies.total, "call")} of kept requests got no reply from a corrupted service. The attack may have caused that outage. `,
-        createLink("Export the lost replies", `${path}/export`),
+        createLink("Review the lost replies", `${path}/lost-replies`),
       ),
     renderGaps("More replies may have been lost", summary.lost_replies),
     renderGaps("The handlers and writes of some requests are missing", summary.requests),

@@ -3,7 +3,14 @@ import { createTimelineChart } from "../../charts/timeline.js";
 import { formatDuration } from "../../lib/time.js";
 import { createSlot } from "../../ui/async-view.js";
 import { createCard, createColumns, createLoadingState } from "../../ui/layout.js";
-import { createCountColumn, createTable, createTextColumn, KEY_COLUMN, SERVICE_COLUMN } from "../../ui/table.js";
+import {
+  createCountColumn,
+  createCountLinkColumn,
+  createTable,
+  createTextColumn,
+  KEY_COLUMN,
+  SERVICE_COLUMN,
+} from "../../ui/table.js";
 import { createLink, formatCount, renderHandler, renderText } from "../../ui/text.js";
 import { createReportStatusColumn, createStillHeldView, describeHeldCounts, renderHeldCounts } from "./held.js";
 import { renderHonestRequests, renderNewChildren } from "./honest.js";
@@ -32,8 +39,18 @@ function renderHandlers({ handlers }, path) {
           ? renderHandler(row)
           : createLink(renderHandler(row), `${path}/requests`, { service: row.service, handler: row.handler }),
     },
-    createCountColumn("Marked", "marked_requests"),
-    createCountColumn("Requests", "requests"),
+    createCountLinkColumn(
+      "Marked",
+      (row) => row.marked_requests,
+      `${path}/requests`,
+      ({ service, handler }) => ({ service, handler, marked: "true" }),
+    ),
+    createCountLinkColumn(
+      "Requests",
+      (row) => row.requests,
+      `${path}/requests`,
+      ({ service, handler }) => ({ service, handler }),
+    ),
     createCountColumn("Writes", "writes"),
   ];
   const rows = handlers.toSorted((left, right) => right.requests - left.requests || right.writes - left.writes);
@@ -68,7 +85,12 @@ function renderChangeCounts({ services, effects }, repair, path) {
   /** @type {Column<(typeof services)[0]>[]} */
   const serviceColumns = [
     { title: "Service", render: ({ service }) => createLink(service, `${path}/changes`, { service }) },
-    createCountColumn("Fields", "fields"),
+    createCountLinkColumn(
+      "Fields",
+      (row) => row.fields,
+      `${path}/changes`,
+      ({ service }) => ({ service }),
+    ),
     createCountColumn("Absent before", "added_fields"),
   ];
   /** @type {Column<(typeof effects)[0]>[]} */

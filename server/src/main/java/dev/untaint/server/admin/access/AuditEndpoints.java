@@ -62,7 +62,8 @@ public final class AuditEndpoints {
                                 local.admitChange(Json.MAPPER.readValue(context.bodyAsBytes(), AdminChange.class)))));
         for (String list : List.of("history", "requests", "key-history")) {
             routes.beforeMatched("/v1/" + list, context -> {
-                if (!Lists.isPaged(context) && !Routing.isGroupCall(context)) {
+                // A group's leader records the export of its history.
+                if (!Lists.isPaged(context) && !(list.equals("history") && Routing.isGroupCall(context))) {
                     recordClusterExport(leaders, context);
                 }
             });

@@ -18,7 +18,7 @@ public enum RepairList {
     REPLAYED(
             "replayed",
             String.join(" ", RequestRows.COLUMNS) + " restored response_changed " + RepairList.OUTPUT_COLUMNS,
-            "service handler principal"),
+            "service handler principal restored"),
     RESPONSES(
             "responses",
             String.join(" ", RequestRows.COLUMNS) + " " + RepairList.OUTPUT_COLUMNS,

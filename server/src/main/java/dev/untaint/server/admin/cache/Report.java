@@ -62,6 +62,7 @@ public final class Report implements AutoCloseable {
     private final ReportSection<Result<ChangesSection>> committedEffects;
 
     private final ReportSection<Result<HonestSection>> honest;
+    private final ReportSection<Result<RowFile>> replayed;
     private final ReportSection<Result<RowFile>> lostReplies;
     private final ReportSection<Result<RowFile>> exposed;
     private final ReportSection<Result<Long>> exposedCount;
@@ -79,6 +80,7 @@ public final class Report implements AutoCloseable {
         changes = createSection(ReportPart.PREVIEW, (blocks, files, _) -> ChangesSection.build(blocks, files));
         committedEffects = createSection(ReportPart.EFFECTS, (blocks, files, _) -> ChangesSection.build(blocks, files));
         honest = createSection(ReportPart.HONEST, HonestSection::build);
+        replayed = createSection(ReportPart.REPLAYED, (blocks, files, _) -> buildReplayed(blocks, files.call()));
         lostReplies = createSection(
                 () -> LostReplyList.combineParts(
                         readPart(ReportPart.LOST_REPLIES), readPart(ReportPart.CORRUPTED_KEYS)),
@@ -102,7 +104,7 @@ public final class Report implements AutoCloseable {
         return Json.formatTime(createdMillis);
     }
 
-    /** Ignores the exposed queries, for which nobody need wait. */
+    /** Ignores the exposed queries and the replayed requests, for which nobody need wait. */
     boolean isRunning() {
         return Stream.of(requests, changes, committedEffects, honest, lostReplies, worklist)
                 .anyMatch(ReportSection::isRunning);
@@ -121,12 +123,13 @@ public final class Report implements AutoCloseable {
             case VIOLATIONS -> getChangeRows(changes, ChangesSection::violations, true);
             case LOST_REPLIES -> lostReplies.getResult(POLL_TIMEOUT);
             case EXPOSED -> exposed.getResult(POLL_TIMEOUT);
+            case REPLAYED -> replayed.getResult(POLL_TIMEOUT);
             case RESPONSES -> getHonestRows(Kind.RESPONSE);
             case STOPPED -> getHonestRows(Kind.STOPPED);
             case PINNED_WRITES -> getHonestRows(Kind.PINNED_WRITE);
             case MOVED -> getHonestRows(Kind.MOVED);
             case NEW_CHILDREN -> getHonestRows(Kind.NEW_CHILD);
-            case UNDONE, TIMED_OUT, REPLAYED, ORPHANS, MARKED_CHILDREN, EXTERNAL_CALLS ->
+            case UNDONE, TIMED_OUT, ORPHANS, MARKED_CHILDREN, EXTERNAL_CALLS ->
                 throw ApiException.createInvalid("the list " + list.getPath() + " has no pages; omit limit and cursor");
         };
     }
@@ -163,6 +166,15 @@ public final class Report implements AutoCloseable {
         return counts.countFindings(Finding.Kind.COMPENSATED_EFFECTS) > 0
                 ? counts
                 : counts.plusFindings(changes.getResult(timeout).value.summary().listPlannedFindings());
+    }
+
+    /** A plan's trace counts no offline shards. A cutover will count those that have not answered the preview. */
+    private TraceCounts addOfflineShards(TraceCounts counts) throws InterruptedException {
+        int shardCount =
+                changes.getResult(POLL_TIMEOUT).gaps.getUnresponsiveShardNames().size();
+        return counts.plusFindings(
+                Finding.Kind.OFFLINE_SHARDS,
+                Math.max(0, shardCount - counts.countFindings(Finding.Kind.OFFLINE_SHARDS)));
     }
 
     /** Has each section computed again that lacks the answer of a shard which answers now. */
@@ -202,10 +214,8 @@ public final class Report implements AutoCloseable {
                     "changes",
                     summarizeSection(changes, ChangesSection::summary).without("findings"));
             if (!subject.committed) {
-                RepairStatusJson.putConfirmations(
-                        json,
-                        addPlannedFindings(
-                                sources.local().getStatus(subject.repairId).counts(), POLL_TIMEOUT));
+                TraceCounts counts = sources.local().getStatus(subject.repairId).counts();
+                RepairStatusJson.putConfirmations(json, addOfflineShards(addPlannedFindings(counts, POLL_TIMEOUT)));
             }
             Repair repair = sources.local().getStatus(subject.repairId).repair();
             json.set("requests", summarizeSection(requests, section -> section.describeSummary(repair)));
@@ -224,7 +234,7 @@ public final class Report implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(requests, changes, committedEffects, honest, lostReplies, exposed, exposedCount, worklist)
+        Stream.of(requests, changes, committedEffects, honest, replayed, lostReplies, exposed, exposedCount, worklist)
                 .forEach(ReportSection::close);
     }
 
@@ -247,6 +257,12 @@ public final class Report implements AutoCloseable {
 
     private ReportBlock.Source readPart(ReportPart part) {
         return sources.readPart(subject, refreshMillis, part);
+    }
+
+    private static RowFile buildReplayed(ReportBlock.Source blocks, RowFile rows) throws Exception {
+        blocks.forEachRowBlock(rows::addBlock);
+        rows.finish();
+        return rows;
     }
 
     private static RowFile buildLostReplies(ReportBlock.Source blocks, Callable<RowFile> files, ReportMemory memory)

@@ -22,10 +22,12 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The calls about the whole cluster: its status, checkpoints and counters. */
 public final class ClusterEndpoints {
+    private static final String GROUP_CHECKPOINT_PATH = AccessControl.INTERNAL_PATH + "checkpoints";
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(1);
 
     private record GroupStatus(
@@ -81,11 +83,9 @@ public final class ClusterEndpoints {
                         context -> Json.respond(context, local.readCoordinator(this::createCoordinatorStatus))));
         routes.post(
                 "/v1/checkpoints",
-                routing.byGroup(
-                        CHECKPOINT_TIMEOUT,
-                        this::createCheckpoint,
-                        routing.onCoordinator(CHECKPOINT_TIMEOUT, this::createCheckpoints)),
+                routing.onCoordinator(CHECKPOINT_TIMEOUT, this::createCheckpoints),
                 QueryCheck.accept("group"));
+        routes.post(GROUP_CHECKPOINT_PATH, routing.onGroup(CHECKPOINT_TIMEOUT, this::createCheckpoint));
         routes.get(
                 AccessControl.INTERNAL_PATH + "repair-timelines",
                 context -> Json.respond(context, local.readReplica(LogGroup::listTimelines)));
@@ -180,9 +180,14 @@ public final class ClusterEndpoints {
     }
 
     private void createCheckpoints(Context context) throws IOException {
-        local.submit(context, "checkpoint.create", "cluster", "", new MetadataCommand.Barrier());
+        IntPredicate isSelected = routing.selectGroups(context);
+        String details = Routing.isGroupCall(context) ? "group " + context.queryParam("group") : "";
+        local.submit(context, "checkpoint.create", "cluster", details, new MetadataCommand.Barrier());
         for (int group = 0; group < routing.getGroupCount(); group++) {
-            routing.callGroup(context, group, CHECKPOINT_TIMEOUT).close();
+            if (isSelected.test(group)) {
+                leaders.call(group, "POST", Routing.addGroup(GROUP_CHECKPOINT_PATH, group), null, CHECKPOINT_TIMEOUT)
+                        .close();
+            }
         }
         Json.respond(context, Map.of());
     }

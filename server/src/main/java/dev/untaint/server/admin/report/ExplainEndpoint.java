@@ -65,7 +65,7 @@ public final class ExplainEndpoint {
         replayExplainer.register(routes);
         routes.get(
                 "/v1/repairs/{id}/explain",
-                services.routing().byGroup(LeaderClient.LONG_TIMEOUT, this::findChain, this::explain),
+                services.routing().byClusterPart(LeaderClient.LONG_TIMEOUT, this::findChain, this::explain),
                 QueryCheck.accept("request_id", "service", "key", "field", "group"));
         routes.post(
                 AccessControl.INTERNAL_PATH + "repairs/{id}/" + LINKS_PART,
@@ -74,11 +74,13 @@ public final class ExplainEndpoint {
 
     private void explain(Context context) throws Exception {
         long repairId = Parameters.getRepairId(context);
-        if (context.queryParam("request_id") != null && context.queryParamMap().size() > 1) {
+        if (context.queryParam("request_id") != null
+                && Stream.of("service", "key", "field").anyMatch(context.queryParamMap()::containsKey)) {
             throw ApiException.createInvalid("give either request_id, or service, key and field");
         }
         // Refuses invalid parameters before the closure is requested.
         findChainGroup(context, services.getTopology());
+        services.routing().selectGroups(context); // A chain crosses groups, so each group's response has all of it.
         if (ReportEndpoints.requireClosure(services.leaders(), repairId)
                 .path("uses_replay_engine")
                 .asBoolean()) {

@@ -109,6 +109,7 @@ public final class ReportEndpoints {
         services.checkService(context.queryParam("service"));
         Parameters.checkChoice(context, "reason", Json.formatConstants(Stream.of(StopReason.values())));
         Parameters.checkChoice(context, "marked", List.of("true", "false"));
+        Parameters.checkChoice(context, "restored", List.of("true", "false"));
         Parameters.checkChoice(context, "newly_failed", List.of("true", "false"));
         Parameters.checkChoice(
                 context,

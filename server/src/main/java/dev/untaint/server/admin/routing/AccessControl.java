@@ -40,7 +40,7 @@ public final class AccessControl {
 
     private static final Pattern PUBLIC_GROUP_PATH =
             Pattern.compile("/v1/(history(/replica)?(/offsets|/page)?|groups/\\d+/accept-loss|status|throughput"
-                    + "|repairs/[^/]+/(?!explain)[a-z-]+)/?");
+                    + "|requests|key-history|checkpoints|repairs/[^/]+/[a-z-]+)/?");
 
     /** RFC 9110, 11.4. */
     private static final Pattern SCHEME_FORMAT = Pattern.compile("^(?i)bearer +");

@@ -90,6 +90,15 @@ public final class Routing {
         };
     }
 
+    /**
+     * Like {@link #byGroup}, where only nodes can use the response of {@code onGroup}. Each call of a client runs
+     * {@code onCluster}, which must apply {@link #selectGroups}.
+     */
+    public Handler byClusterPart(Duration timeout, Handler onGroup, Handler onCluster) {
+        Handler partHandler = byGroup(timeout, onGroup, onCluster);
+        return context -> (isPartOfClusterCall(context) ? partHandler : onCluster).handle(context);
+    }
+
     private void requireLayoutVersion(Context context) {
         String expected = context.header(LeaderClient.LAYOUT_VERSION_HEADER);
         if (expected == null
@@ -215,11 +224,6 @@ public final class Routing {
         return compression != null;
     }
 
-    /** Makes the call of {@code context} on one group, without its body. */
-    public InputStream callGroup(Context context, int group, Duration timeout) throws IOException {
-        return leaders.call(group, context.method().name(), getGroupTarget(context, group), null, timeout);
-    }
-
     private static String getGroupTarget(Context context, int group) {
         return addGroup(context.path(), group) + (context.queryString() == null ? "" : "&" + context.queryString());
     }
@@ -241,7 +245,11 @@ public final class Routing {
 
     /** Serves a call that needs the parameter {@code group}. */
     public Handler onGroup(Handler handler) {
-        return byGroup(LeaderClient.LONG_TIMEOUT, handler, _ -> {
+        return onGroup(LeaderClient.LONG_TIMEOUT, handler);
+    }
+
+    public Handler onGroup(Duration timeout, Handler handler) {
+        return byGroup(timeout, handler, _ -> {
             throw ApiException.createInvalid("the call needs the parameter " + GROUP_PARAMETER);
         });
     }
@@ -253,7 +261,11 @@ public final class Routing {
     /** Returns a test for the group that the call names, or else for all groups. */
     public IntPredicate selectGroups(Context context) {
         String text = context.queryParam(GROUP_PARAMETER);
-        return group -> text == null || group == parseGroup(text);
+        if (text == null) {
+            return _ -> true;
+        }
+        int selectedGroup = parseGroup(text);
+        return group -> group == selectedGroup;
     }
 
     /** Throws 503 for a group that is only in the cluster file, since other nodes may have it in their layout. */

@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -100,12 +101,12 @@ public final class SearchEndpoints {
         Routing routing = services.routing();
         routes.get(
                 REQUESTS_PATH,
-                routing.byGroup(LeaderClient.LONG_TIMEOUT, this::searchGroup, this::listRequests),
+                routing.byClusterPart(LeaderClient.LONG_TIMEOUT, this::searchGroup, this::listRequests),
                 QueryCheck.acceptList(REQUEST_FILTERS).add("group"));
         routes.get(REQUESTS_PATH + "/{id}", this::showRequest);
         routes.get(
                 KEY_HISTORY_PATH,
-                routing.byGroup(LeaderClient.LONG_TIMEOUT, this::readKeyHistory, this::listKeyHistory),
+                routing.byClusterPart(LeaderClient.LONG_TIMEOUT, this::readKeyHistory, this::listKeyHistory),
                 QueryCheck.acceptList(KEY_FILTERS).add("group"));
     }
 
@@ -165,8 +166,11 @@ public final class SearchEndpoints {
     private void listRequests(Context context) throws Exception {
         services.checkService(context.queryParam("service"));
         String target = REQUESTS_PATH + "?" + Parameters.copy(context, REQUEST_FILTERS);
+        IntPredicate isSelected = services.routing().selectGroups(context);
         respondWithPages(
-                context, REQUEST_COLUMNS, (topology, cursor, limit) -> searchCluster(topology, target, cursor, limit));
+                context,
+                REQUEST_COLUMNS,
+                (topology, cursor, limit) -> searchCluster(topology, isSelected, target, cursor, limit));
     }
 
     /** Prefixes each cursor of {@code source} with the layout version, since a move gives records new offsets. */
@@ -201,7 +205,8 @@ public final class SearchEndpoints {
         return parts.group(2);
     }
 
-    private Lists.Page searchCluster(Topology topology, String target, @Nullable String cursor, int limit)
+    private Lists.Page searchCluster(
+            Topology topology, IntPredicate isSelected, String target, @Nullable String cursor, int limit)
             throws InterruptedException {
         List<String> offsets = new ArrayList<>(
                 cursor == null ? Collections.nCopies(topology.getGroupCount(), "0") : List.of(cursor.split("\\.")));
@@ -211,7 +216,7 @@ public final class SearchEndpoints {
         }
         List<GroupPage> results = GroupCalls.callAll(
                 topology,
-                group -> offsets.get(group).equals(END)
+                group -> !isSelected.test(group) || offsets.get(group).equals(END)
                         ? new GroupPage(List.of(), null)
                         : groups.get(
                                 topology,
@@ -295,6 +300,9 @@ public final class SearchEndpoints {
         String target = KEY_HISTORY_PATH + "?" + Parameters.copy(context, KEY_FILTERS) + "&limit=";
         respondWithPages(context, STEP_COLUMNS, (topology, cursor, limit) -> {
             ShardInfo owner = AdminServices.getOwner(topology, service, key);
+            if (!services.routing().selectGroups(context).test(owner.group())) {
+                return new Lists.Page(List.of(), null, null);
+            }
             String position = cursor == null ? "" : "&cursor=" + Parameters.parseCount("cursor", cursor);
             return groups.get(
                     topology, owner.group(), target + limit + position, Lists.Page.class, LeaderClient.LONG_TIMEOUT);
