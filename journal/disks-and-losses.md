@@ -71,6 +71,7 @@ These designs come from reading the code. None was run.
 
 1. **Readiness of a follower.** A restarted group's leader adds a header to `/health/ready` until the metadata group has checked it, and `cluster up` waits up to 10 s for that.
    It is no 503, since a group that is being added, or whose witnesses are on a later host, would never become ready. A follower would need the confirmation in the log.
+   Test: `IncidentLossTest.followerOfARestartedGroupAwaitsTheCheck`.
 2. **Authenticated receipts.** An HMAC over shard id, branch, position and sequence, with a key that only log nodes read. It must not be in the cluster file, which joined processes fetch.
    `StreamLineages.checkReceipt` gives `LOG_LOSS` only for a valid one. Open: receipts of earlier releases have none, and a shard chooses `StreamReceipt.timeMillis` itself.
    Tests: `LossWitnessTest.falseClaimOfALossStopsNoGroupAfterAnElection` and `falseClaimOfALossStopsNoGroupAfterARestart`.

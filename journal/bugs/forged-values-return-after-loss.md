@@ -36,3 +36,4 @@ It leaves a request removed that has lost its sender, or that has callees and ca
 **Cost.** An emitter that is already restored announces nothing. So after a loss, a consequence that stayed removed when its emitter returned stays removed until every repair is reverted, even if the emitter is not lost.
 
 **Tests.** `LossLimitsTest.laterRepairsRestoreNoChildWhoseLostSenderHasGivenItAForgedInput`, and the second resubmit of `CauseTest.resubmitRestoresAConsequenceOnlyIfItsEmitterIsNotLost`.
+The expected failure `CauseTest.revertAfterALossRestoresAConsequenceWhoseEmitterWasRestoredEarlier` shows the cost.

@@ -10,4 +10,4 @@ The same time decides which effects are `unknown` and which repairs need `allow_
 
 **What remains.** An acceptance by an earlier release has no such id. A later move into that group still gives 410, once.
 
-**Test.** `FeedAfterLossTest`, with losses at six times during and after the move.
+**Test.** `FeedAfterLossTest`, with losses at six times during and after the move. Its `feedContinuesAfterAMoveIntoAGroupWithALossOfAnEarlierRelease` is expected to fail.

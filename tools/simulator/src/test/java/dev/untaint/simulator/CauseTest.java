@@ -10,6 +10,7 @@ import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
@@ -317,6 +318,84 @@ class CauseTest {
         scenario.runRepair(RepairKind.RESUBMIT, repairId);
 
         assertThat(scenario.readField(B)).as("after the second resubmit").isEqualTo(CREDIT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REMOVE", "REPLAY"})
+    void resubmitAdmitsALateConsequenceOnlyIfItsEmitterIsNotLost(RepairKind kind) {
+        scenario.runCommand(USER, A, GET, new Instruction.Emit(EffectType.PAYOUT, 0, "fixed"));
+        scenario.runFor(EFFECT_MILLIS);
+        Cause honest = causes.getLast();
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 0);
+        Cause forged = publishRate(EffectType.PAYOUT);
+        long repairId = scenario.runRepair(kind, FORGER);
+        scenario.restoreAndAcceptLoss(backup);
+
+        for (int count = 1; count <= 2; count++) {
+            scenario.runRepair(RepairKind.RESUBMIT, repairId);
+            assertThat(consume(forged)).as("after resubmit %d", count).isEqualTo(Outcome.REQUEST_UNDONE);
+            assertThat(consume(honest)).as("after resubmit %d", count).isEqualTo(Outcome.OK);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the forged message")
+    void resubmitAdmitsNoLateConsequenceOfALostChild() {
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runCommand(
+                USER, A, GET, new Instruction.Send(Program.createCommand(B, emitRate(EffectType.PAYOUT)), 0));
+        scenario.runFor(2 * EFFECT_MILLIS);
+        Cause forged = causes.getLast();
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.restoreAndAcceptLoss(backup);
+
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        assertThat(consume(forged)).as("the forged message").isEqualTo(Outcome.REQUEST_UNDONE);
+    }
+
+    @Test
+    void revertOfTheOnlyRemovalAdmitsALateConsequenceOfALostEmitter() {
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 0);
+        Cause cause = publishRate(EffectType.PAYOUT);
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.restoreAndAcceptLoss(backup);
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+
+        assertThat(consume(cause)).isEqualTo(Outcome.OK);
+    }
+
+    @Test
+    void revertRestoresAConsequenceWhoseEmitterWasRestoredEarlier() {
+        assertThat(restoreEmitterAndThenConsequence(false)).isEqualTo(CREDIT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the credit after the revert")
+    void revertAfterALossRestoresAConsequenceWhoseEmitterWasRestoredEarlier() {
+        assertThat(restoreEmitterAndThenConsequence(true))
+                .as("the credit after the revert")
+                .isEqualTo(CREDIT);
+    }
+
+    /** Returns the field that the consequence has credited. The loss covers neither it nor its emitter. */
+    private Object restoreEmitterAndThenConsequence(boolean acceptsLoss) {
+        scenario.runCommand(USER, A, GET, new Instruction.Emit(EffectType.PAYOUT, 0, "fixed"));
+        scenario.runFor(EFFECT_MILLIS);
+        consume(causes.getLast());
+        long consumerRepairId = scenario.runRepair(RepairKind.REMOVE, "consumer");
+        long forgerRepairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.runFor(EFFECT_MILLIS);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 0);
+        scenario.runCommand(USER, A, new Instruction.Add("unrelated", 1));
+        if (acceptsLoss) {
+            scenario.restoreAndAcceptLoss(backup);
+        }
+        scenario.runRepair(RepairKind.RESUBMIT, forgerRepairId);
+        scenario.runRepair(RepairKind.REVERT, consumerRepairId);
+        return scenario.readField(B);
     }
 
     @Test

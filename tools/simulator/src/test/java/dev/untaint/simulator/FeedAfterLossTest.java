@@ -9,9 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.analysis.history.ChangeCursor;
 import dev.untaint.analysis.history.ChangeSource;
 import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.group.LegacyGroupCommands;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.GroupBackup;
+import dev.untaint.simulator.environment.ReplicaSet;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +28,30 @@ class FeedAfterLossTest {
     @Test
     void feedContinuesAfterAMoveIntoAGroupWithAnEarlierLoss() {
         scenario.restoreAndAcceptLoss(loseWriteOfB());
+
+        assertFeedContinuesAfterAMove();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the page after the move")
+    void feedContinuesAfterAMoveIntoAGroupWithALossOfAnEarlierRelease() {
+        scenario.restoreAndAcceptLoss(loseWriteOfB());
+        var log = scenario.getCluster().getGroupLog(1);
+        List<ReplicaSet.Entry> entries = log.copyEntries().stream()
+                .map(entry -> new ReplicaSet.Entry(
+                        entry.term(),
+                        entry.commands().stream()
+                                .map(LegacyGroupCommands::dropFirstIntactTransferId)
+                                .toList()))
+                .toList();
+        log.replaceEntries(entries);
+        GroupBackup.create(scenario.getCluster(), 1).restore(); // The replicas apply the log again.
+        scenario.runFor(15_000);
+
+        assertFeedContinuesAfterAMove();
+    }
+
+    private void assertFeedContinuesAfterAMove() {
         scenario.runCommand(USER, A, add(1));
         ChangeSource source = openChanges();
         var cursor = new ChangeCursor.ShardPosition(0, source.endPosition(), source.lossMillis());

@@ -15,6 +15,7 @@ import dev.untaint.analysis.report.lost.OrphanList;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.control.group.LogGroup;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.RepairKind;
@@ -86,6 +87,30 @@ class IncidentLossTest {
         scenario.runFor(1_000);
 
         assertThat(leader.isAwaitingCheck()).isFalse();
+    }
+
+    /** A node's readiness reports {@link LogGroup#isAwaitingCheck}. */
+    @Test
+    @ExpectedFailure(message = "the follower awaits the check")
+    void followerOfARestartedGroupAwaitsTheCheck() {
+        scenario.runCommand(USER, B, set(1));
+        scenario.runFor(2_000);
+        scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope);
+        GroupBackup.create(cluster, 1).restore();
+        scenario.runFor(5_000);
+        var log = cluster.getGroupLog(1);
+        var follower = log.findLeader();
+        for (int count = 0; count < 100 && log.findLeader().getNodeId() == follower.getNodeId(); count++) {
+            log.electLeader();
+            scenario.runFor(100);
+        }
+        assertThat(log.findLeader().getStateMachine().isAwaitingCheck())
+                .as("the leader awaits the check")
+                .isTrue();
+
+        assertThat(follower.getStateMachine().isAwaitingCheck())
+                .as("the follower awaits the check")
+                .isTrue();
     }
 
     @Test

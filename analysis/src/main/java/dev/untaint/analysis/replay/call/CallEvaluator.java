@@ -119,6 +119,9 @@ final class CallEvaluator {
 
     /** A request stays removed if another repair's selector matches it, or if it has not run to its end. */
     private void checkRestored(CallData data) {
+        if (data.wasRemoved && scope.requests.mayBeLost(data.call.requestId)) {
+            scope.outbox.add(new EngineMessage.Found(data.call.requestId));
+        }
         if (data.wasRemoved && data.isRetained(context)) {
             scope.outbox.add(new EngineMessage.Join(data.call.requestId, new Removal(MemberBatch.RETAINED, null, 0)));
         } else if (data.wasRemoved && data.call.path.isEmpty() && !data.original.hasEnded()) {

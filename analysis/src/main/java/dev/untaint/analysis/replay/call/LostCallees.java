@@ -6,7 +6,6 @@ import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RecordedOutput;
-import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.CallRevision;
 import dev.untaint.model.replay.ExecutedStep;
@@ -99,10 +98,7 @@ final class LostCallees {
 
     /** Returns whether this repair restores a call from before a loss, while some forgery stays undone. */
     static boolean isRestoredAfterLoss(ReplayContext context, CallData data) {
-        RepairKind kind = context.job.setup().kind();
-        return data.wasRemoved
-                && precedesLoss(context, data)
-                && (kind == RepairKind.RESUBMIT || (kind == RepairKind.REVERT && context.hasStandingRepair()));
+        return data.wasRemoved && precedesLoss(context, data) && context.restoresWhileRepairStands();
     }
 
     private static boolean precedesLoss(ReplayContext context, CallData data) {

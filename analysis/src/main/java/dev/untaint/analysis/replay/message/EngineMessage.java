@@ -148,4 +148,8 @@ public sealed interface EngineMessage {
     /** The sender of a child request must bind it. */
     @Tag(13)
     record LoadSender(long requestId) implements RequestUpdate {}
+
+    /** Some group has a call of a removed request that an accepted loss may have dropped. */
+    @Tag(45)
+    record Found(long requestId) implements RequestUpdate {}
 }

@@ -55,6 +55,7 @@ public final class MessageSubjects {
                     EngineMessage.Join _,
                     EngineMessage.Sleeping _,
                     EngineMessage.Unreproduced _,
+                    EngineMessage.Found _,
                     EngineMessage.LoadSender _ -> {
                 ByteWriter writer = new ByteWriter();
                 writer.writeByte(Kind.CONTENT.ordinal());

@@ -7,6 +7,7 @@ import dev.untaint.analysis.trace.collection.PageAllocator;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.Pin;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.ChildBinding;
 import dev.untaint.model.selector.Match;
 import dev.untaint.model.selector.RequestOrigin;
@@ -69,9 +70,10 @@ public final class ReplayContext {
                 .toList();
     }
 
-    /** Returns whether an earlier removal or replay is not reverted, also not by this repair. */
-    public boolean hasStandingRepair() {
-        return !standingSelectors.isEmpty();
+    /** Returns whether this is a resubmit, or a revert after which an earlier removal or replay is not reverted. */
+    public boolean restoresWhileRepairStands() {
+        RepairKind kind = job.setup().kind();
+        return kind == RepairKind.RESUBMIT || (kind == RepairKind.REVERT && !standingSelectors.isEmpty());
     }
 
     /**

@@ -61,7 +61,9 @@ public final class MemberChanges {
         if (removal == null && table.isDropped(requestId)) {
             return Category.UNCOUNTED;
         } else if (removal == null) {
-            return wasRemoved && !table.isRemoved(requestId) ? Category.RESTORED : Category.NONE;
+            return wasRemoved && !table.isRemoved(requestId) && !table.mayBeLost(requestId)
+                    ? Category.RESTORED
+                    : Category.NONE;
         } else if (removal.cause() == MemberBatch.MARKED) {
             return Category.MARKED;
         } else if (removal.pass() > 0 || (removal.cause() == MemberBatch.ABORTED && context.replays)) {

@@ -3,6 +3,7 @@ package dev.untaint.analysis.replay.request;
 import dev.untaint.analysis.replay.message.ChildStatus;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.replay.HandlerVersion;
@@ -35,6 +36,8 @@ public final class RequestTable {
 
         boolean needsSender;
 
+        boolean isFound;
+
         /** That of its {@link EngineMessage.Sleeping}, or 0. */
         long wakeTimestamp;
     }
@@ -66,6 +69,20 @@ public final class RequestTable {
     /** Returns whether this repair restores the request, unless something else removes it. */
     public boolean isCandidate(long requestId) {
         return Arrays.binarySearch(candidateIds, requestId) >= 0;
+    }
+
+    /**
+     * Returns whether a candidate from before an accepted loss has no {@link EngineMessage.Found} yet. Without any call
+     * it has nothing to restore but its causes, whose emits may be forged, so it stays removed.
+     */
+    public boolean mayBeLost(long requestId) {
+        if (!context.restoresWhileRepairStands()
+                || Ids.isDerived(requestId)
+                || Ids.getTimeMillis(requestId) >= context.job.setup().lossMillis()) {
+            return false;
+        }
+        Status status = statuses.get(requestId);
+        return isCandidate(requestId) && (status == null || !status.isFound);
     }
 
     /** Returns whether a further record of the request needs a call in the overlay. */
@@ -238,6 +255,11 @@ public final class RequestTable {
                 status.needsSender = true;
                 sleepingIds.add(id);
                 return true;
+            }
+            case EngineMessage.Found _ -> {
+                boolean isFirst = !status.isFound;
+                status.isFound = true;
+                return isFirst;
             }
             case EngineMessage.LoadSender _ -> {
                 status.needsSender = true;
