@@ -31,7 +31,7 @@ A decision needs no new record. `execute` appends the attempt record, and `disca
 
 - A pending child that a repair drops before it runs again has no effect to list, although the original may have executed one.
 - A client that repeats a command which only the original has seen causes new effects. So do the child requests of a reconciler that runs in both clusters.
-- The consumer of a message whose type has a reconciler has no cause, so by the code its effects are not held.
+- A late recurring job that a repair removes and restores [can repeat the original's periods](bugs/restored-revert-pays-held-child-again.md#what-is-left).
 - A pending child's external calls do not wait for the release.
 - Two restores of one backup that both run at once can share effect ids. A cause from the first second after the backup is accepted.
 - Behind 256 compensators of keys with pairings, a key's reconciler runs only at the key's next call, or after the release.

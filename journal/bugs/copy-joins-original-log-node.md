@@ -15,6 +15,7 @@ On real processes, the original's log group then stopped with a loss. With the f
 | A new `cluster_id` | The stores, the logs and the causes have the old one. |
 
 **What remains.** A copy that is made without `cluster up`, such as of volumes, needs its `copy_id` by hand. No node can tell it from a cluster that is being moved host by host.
+`DivergedClusterTest.copyWithoutACopyIdIsRefusedAtTheBackupUrlOfItsOriginal` is expected to fail.
 
 **Cost.** If a copied directory is meant to replace its original on one of several hosts, remove the original first, or the `copy_id` afterwards.
 

@@ -15,9 +15,16 @@ Carrying the first epoch through each removal, revert and resubmit was rejected:
 **Cost.** Whenever a repair of a restored cluster adds work that is already due to a request from before the release, its effects also wait in `backup duplicates`. That holds even if only the restored cluster has seen the request.
 A repair that removes such an effect reports it as `unknown`.
 
-**What remains,** by the code.
-
-- The revert of a descendant of the backup's work loses the original's start time. If that descendant's sender ran after the release, as a late recurring job does, its effects do not wait.
-- A removal without a revert reports a held child as `cancelled`, although the original may have released it.
-
 **Test.** `RestoreForkTest.effectsOfTheBackupsHeldChildrenWaitAfterLaterRepairs`, and `ForkTest.releasedWorkHasADuplicateIfItsRequestAndDueTimePrecedeTheRelease`.
+
+## What is left
+
+A recurring job resumes late, so after the release it still runs periods that the original has run. A removal drops its next period, and the revert adds that without the original's start time.
+Its sender was sent after the release, so its effects do not wait. In a model-written test, the restored cluster paid two such periods. Compare a restored job's periods with the receiver's records before you release them.
+
+| option | verdict |
+|---|---|
+| Assume that all of a repair's work is late by the fork's duration | Tried. It holds the work of requests that the original never had, which fails two cases of `ForkTest`. By the code, it misses a job that an outage has delayed. |
+| Carry the start time through the replay | Not built. The revert runs overdue periods as new children, so each binding, delivery and held emit would need it, and `FeedItem.Delivery` is positional. |
+
+`DivergedClusterTest.lateRecurringJobRepeatsNoPayoutAfterItsRemovalIsReverted` is expected to fail.

@@ -23,7 +23,9 @@ import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.Ports;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Cause;
 import dev.untaint.runtime.EmbeddedShard;
+import dev.untaint.runtime.handler.CauseTokens;
 import dev.untaint.transport.WallClockOverride;
 import java.io.IOException;
 import java.net.URI;
@@ -206,6 +208,10 @@ class RestoreForkTest {
             String removalId = restored.repair(Selector.ofPrincipal(revertsRemoval ? "ada" : "eve"))
                     .getId();
             if (revertsRemoval) {
+                assertThat(admin.getList(AdminClient.getRepairPath(repairId) + "/worklist"))
+                        .as("the removed children, which the original may have released")
+                        .extracting(row -> row.path("later_status").asString() + ", open " + row.path("open"))
+                        .containsExactly("unknown, open true", "unknown, open true");
                 repairId = restored.repair(RepairRequest.revert(removalId)).getId();
             }
             String path = AdminClient.getRepairPath(repairId) + "/worklist";
@@ -247,16 +253,18 @@ class RestoreForkTest {
     void messagesOfTheBackupKeepTheirCausesAndLaterOnesAreUndone() throws Exception {
         String earlyId;
         String lateId;
+        String reconciledToken;
         try (ScriptCluster original = startOriginal()) {
             earlyId = emitEmail(original, "mallory");
             backups.createBackup(original.cluster());
             Thread.sleep(2 * Timestamps.MAX_SKEW_MILLIS);
             lateId = emitEmail(original, "ada");
             original.cluster().awaitQuiescence();
+            reconciledToken = signWithReconciler(original, getToken(lateId));
         }
         try (ScriptCluster restored = restoreCluster()) {
-            assertThat(consumeMessage(restored, lateId)).isEqualTo(409);
-            assertThat(consumeMessage(restored, earlyId)).isEqualTo(200);
+            assertThat(consumeMessage(restored, getToken(lateId))).isEqualTo(409);
+            assertThat(consumeMessage(restored, getToken(earlyId))).isEqualTo(200);
             assertThat(restored.getFields("s0", "ledger")).containsEntry("credit", 1);
             assertThat(restored.cluster().getAdminClient().getList(DUPLICATES_PATH))
                     .as("the original may have consumed it too")
@@ -264,6 +272,11 @@ class RestoreForkTest {
 
             restored.cluster().repair(Selector.ofPrincipal("mallory"));
             assertThat(restored.getFields("s0", "ledger")).isEmpty();
+
+            assertThat(consumeMessage(restored, reconciledToken)).isEqualTo(200);
+            assertThat(restored.cluster().getAdminClient().getList(DUPLICATES_PATH))
+                    .as("the original may have consumed a later message whose type has a reconciler")
+                    .hasSize(1);
         }
     }
 
@@ -433,8 +446,26 @@ class RestoreForkTest {
                 .toList();
     }
 
-    /** Returns the status of a consequence of {@code effectId}. */
-    private int consumeMessage(ScriptCluster cluster, String effectId) throws IOException, InterruptedException {
+    private String getToken(String effectId) {
+        return Objects.requireNonNull(sink.causes.get(effectId));
+    }
+
+    /** Returns the token that {@code cluster} signs in place of {@code token} if the effect's type has a reconciler. */
+    private static String signWithReconciler(ScriptCluster cluster, String token) {
+        CauseTokens tokens = CauseTokens.create(cluster.cluster().getClusterFile());
+        Cause cause = tokens.verify(token);
+        return tokens.sign(new Cause(
+                cause.requestId(),
+                cause.effectId(),
+                cause.emitId(),
+                cause.epoch(),
+                cause.timestamp(),
+                Cause.Kind.RECONCILED,
+                cause.typeId()));
+    }
+
+    /** Returns the status of a command with the cause {@code token}. */
+    private static int consumeMessage(ScriptCluster cluster, String token) throws IOException, InterruptedException {
         URI url =
                 cluster.cluster().getClusterFile().getNode("s0-0").getBaseUrl().resolve("/v1/s0/ledger/command");
         String body = JsonMapper.shared()
@@ -443,9 +474,7 @@ class RestoreForkTest {
             return http.send(
                             HttpRequest.newBuilder(url)
                                     .header("Untaint-Principal", "consumer")
-                                    .header(
-                                            EmbeddedShard.CAUSE_HEADER,
-                                            Objects.requireNonNull(sink.causes.get(effectId)))
+                                    .header(EmbeddedShard.CAUSE_HEADER, token)
                                     .POST(HttpRequest.BodyPublishers.ofString(body))
                                     .build(),
                             HttpResponse.BodyHandlers.discarding())

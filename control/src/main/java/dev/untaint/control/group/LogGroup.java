@@ -13,6 +13,7 @@ import dev.untaint.control.lineage.LossGuard;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.Fork;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.protocol.environment.ReplicatedLog;
@@ -279,6 +280,10 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     @Override
     public long getLossMillis() {
         return state.getLineage().getAcceptance().timeMillis();
+    }
+
+    public List<Fork> getForks() {
+        return state.getPolicy().forks();
     }
 
     /** Returns whether expiry or an accepted loss may have removed records of the worklist of {@code epoch}. */

@@ -72,16 +72,25 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
     /**
      * Returns the earliest time at which the original could start a client's command under another id, or 0 if it
      * cannot have: as the consequence of the same message, or as the run {@code abortedRunId}, which may be {@link
-     * Ids#NONE}. A cause that the backup lacks is this cluster's own.
+     * Ids#NONE}.
      */
     public long findOriginalMillis(@Nullable Cause cause, long abortedRunId) {
-        if (cause != null && isInBackup(cause.effectId())) {
+        if (cause != null && mayBeOriginalCause(cause)) {
             long dueMillis = Ids.getTimeMillis(cause.effectId()) + cause.delayMillis();
             if (precedesRelease(dueMillis)) {
                 return dueMillis;
             }
         }
         return abortedRunId != Ids.NONE && isInBackup(abortedRunId) ? Ids.getTimeMillis(abortedRunId) : 0;
+    }
+
+    /**
+     * The token of an effect that only the original has emitted is accepted if its type has a reconciler. Until after
+     * the release, this cluster's own effect ids have the query bit.
+     */
+    private boolean mayBeOriginalCause(Cause cause) {
+        return isInBackup(cause.effectId())
+                || (cause.kind() == Cause.Kind.RECONCILED && !Ids.isQuery(cause.effectId()));
     }
 
     /**

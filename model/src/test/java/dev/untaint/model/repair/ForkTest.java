@@ -106,6 +106,18 @@ class ForkTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"-1, false, true", "5, false, true", "5, true, false", "11, false, false"})
+    void consequenceOfAReconciledEffectHasADuplicateIfTheOriginalCouldEmitIt(
+            int emitMinutes, boolean hasQueryBit, boolean expected) {
+        var fork = new Fork(BACKUP_MILLIS, BACKUP_MILLIS + 10 * MINUTE_MILLIS, 0);
+        long emitMillis = BACKUP_MILLIS + emitMinutes * MINUTE_MILLIS;
+        long effectId = Ids.create(emitMillis, 0, hasQueryBit, 0);
+        var cause = new Cause(createId(emitMillis - 1), effectId, 0, 0, 0, Cause.Kind.RECONCILED, Cause.NO_TYPE);
+
+        assertThat(fork.findOriginalMillis(cause, Ids.NONE)).isEqualTo(expected ? emitMillis : 0);
+    }
+
     private static Cause createCause(long emitMillis, long delayMillis) {
         var request = new RequestInfo(createId(emitMillis - 1), Ids.NONE, "ada", TraceId.NONE);
         var emit = new Op.Emit(createId(emitMillis), "message", new byte[0], delayMillis);

@@ -35,7 +35,10 @@ public record RowVersion(long number, State state, List<RowEvent> events) {
         // No later worklist has the pair that a new run has changed.
         boolean isChangedLate =
                 last.isLate() && last.status().equals(ReportRow.Effect.formatStatus(EffectStatus.CHANGED));
-        State state = isChangedLate || last.kind() == RowEvent.Kind.ADDED || hasAmbiguousEvent(events)
+        // Nor has one the dropped child that the original of a restored cluster may have run.
+        boolean mayHaveRun = last.kind() == RowEvent.Kind.RESOLVED
+                && last.status().equals(ReportRow.Effect.formatStatus(EffectStatus.UNKNOWN));
+        State state = isChangedLate || mayHaveRun || last.kind() == RowEvent.Kind.ADDED || hasAmbiguousEvent(events)
                 ? State.ACTIVE
                 : last.kind() == RowEvent.Kind.LISTED ? State.SUPERSEDED : State.SETTLED;
         long hash = 0;

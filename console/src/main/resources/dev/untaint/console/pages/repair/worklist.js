@@ -274,7 +274,7 @@ export function renderWorklistTab(context) {
       return createButton("Add note", confirmNote, { subject: `to ${subject}` });
     }
     return createToolbar(
-      (RELEASABLE_STATUSES.includes(item.status) ||
+      ((RELEASABLE_STATUSES.includes(item.status) && item.later_status !== "unknown") ||
         (item.outcome === "unknown" && item.later_status === "unchanged")) &&
         signOff === null &&
         createButton(

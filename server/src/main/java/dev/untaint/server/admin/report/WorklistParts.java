@@ -7,6 +7,7 @@ import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.worklist.RowEvent;
 import dev.untaint.analysis.report.worklist.Worklist;
 import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.config.RestoreSource;
 import dev.untaint.control.group.LogGroup;
 import dev.untaint.control.group.RetainedWorklists;
 import dev.untaint.control.group.RetainedWorklists.Verdict;
@@ -20,6 +21,7 @@ import dev.untaint.model.record.Terms;
 import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.EffectBatch;
 import dev.untaint.model.repair.FeedItem;
+import dev.untaint.model.repair.Fork;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.cache.WorklistBuilder;
@@ -34,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -70,6 +73,7 @@ final class WorklistParts {
             int epoch = getEpoch(context);
             int lastEpoch = getLastEpoch(context);
             GroupHistory repairs = services.openHistory();
+            Predicate<StreamRecord.HeldChildResolved> mayHaveRun = createOriginalRunCheck();
             return json -> {
                 forEachRecord(1, lastEpoch, (shard, record, expiredVerdicts) -> {
                     if (record instanceof StreamRecord.Withheld withheld
@@ -80,7 +84,7 @@ final class WorklistParts {
                                 json,
                                 convertWithheld(shard, withheld).putPOJO(WorklistBuilder.VERDICTS_MEMBER, verdicts));
                     }
-                    streamEvents(record, epoch).forEach(row -> Json.writeLine(json, row));
+                    streamEvents(record, epoch, mayHaveRun).forEach(row -> Json.writeLine(json, row));
                 });
 
                 long lossMillis = services.local().readGroup(LogGroup::getLossMillis);
@@ -141,7 +145,24 @@ final class WorklistParts {
         parts.add(services.local().readGroup(LogGroup::getLeaderTerm));
         parts.add(consequenceWatcher.updateVersion(history, services.getTopology()));
         parts.add(services.local().readGroup(LogGroup::getLossMillis));
+        parts.add(services.local().readGroup(LogGroup::getForks));
         return parts.toString();
+    }
+
+    /** Matches the held children that were dropped after a restore, and that the original may have released and run. */
+    private Predicate<StreamRecord.HeldChildResolved> createOriginalRunCheck() {
+        List<RestoreSource> sources = services.cluster().get().restoredFrom();
+        Predicate<StreamRecord.HeldChildResolved> check = _ -> false;
+        for (Fork fork : services.local().readGroup(LogGroup::getForks)) {
+            int backupEpoch = sources.stream()
+                    .filter(source -> source.idLimitMillis() <= fork.restoreMillis())
+                    .mapToInt(RestoreSource::epoch)
+                    .max()
+                    .orElse(0);
+            check = check.or(dropped -> dropped.shardEpoch() > backupEpoch
+                    && fork.precedesRelease(dropped.child().dueMillis()));
+        }
+        return check;
     }
 
     /** Bisects the offsets after {@code knownOffset}, which it returns if {@code term} has none. */
@@ -239,7 +260,8 @@ final class WorklistParts {
     }
 
     /** Returns the events and outcomes of {@code record} that follow the repair of {@code epoch}. */
-    private static Stream<ObjectNode> streamEvents(StreamRecord record, int epoch) {
+    private static Stream<ObjectNode> streamEvents(
+            StreamRecord record, int epoch, Predicate<StreamRecord.HeldChildResolved> mayHaveRun) {
         return switch (record) {
             case StreamRecord.EffectReleased released
             when released.pairing().source().epoch() >= epoch ->
@@ -271,7 +293,10 @@ final class WorklistParts {
                                 RowEvent.Kind.RESOLVED,
                                 resolved.isReleased()
                                         ? WorklistBuilder.RELEASED_STATUS
-                                        : Json.formatConstant(EffectStatus.CANCELLED))));
+                                        : Json.formatConstant(
+                                                mayHaveRun.test(resolved)
+                                                        ? EffectStatus.UNKNOWN
+                                                        : EffectStatus.CANCELLED))));
             // The request of an expired_request_effect is undone after all.
             case StreamRecord.EffectResolved resolved
             when resolved.epoch() > epoch && resolved.status() == EffectStatus.UNKNOWN ->
