@@ -1,7 +1,6 @@
 package dev.untaint.simulator;
 
 import dev.untaint.control.coordinator.Repair;
-import dev.untaint.model.record.StreamRecord;
 import dev.untaint.protocol.message.StreamSummary;
 import dev.untaint.shard.ShardMetrics;
 import dev.untaint.simulator.cluster.Cluster;
@@ -137,15 +136,12 @@ public final class Simulation {
         return clients.submit(owner.getNewestInstance(), principal, program);
     }
 
-    /** Restores {@code backup} for good, so a request that loses a step may run again with other results. */
+    /** Restores {@code backup} for good, so a lost step and its call's callees may run again with other results. */
     public void loseLaterRecords(GroupBackup backup) {
         backup.restore();
-        calls.forgetDurableSteps(cluster.getDurableState().getRecords().stream()
+        cluster.getDurableState().getRecords().stream()
                 .filter(backup::lacksRecord)
-                .flatMap(durable -> durable.record() instanceof StreamRecord.Step step
-                        ? Stream.of(step.request().id())
-                        : Stream.empty())
-                .collect(Collectors.toSet()));
+                .forEach(calls::forgetDurableSteps);
     }
 
     /** Waits until no work is left, reads every key, and returns the violations of all promises. */

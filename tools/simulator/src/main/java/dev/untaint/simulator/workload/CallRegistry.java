@@ -16,7 +16,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -124,9 +123,22 @@ public final class CallRegistry {
                 new CallId(invocation.request().id(), invocation.callPath()), List.of()));
     }
 
-    /** Lets the calls of a request run anew, instead of repeating their durable steps. */
-    public void forgetDurableSteps(Set<Long> requestIds) {
-        durableStepsByCall.keySet().removeIf(call -> requestIds.contains(call.requestId()));
+    /**
+     * Lets the step of {@code lostRecord} run anew, and all calls below its call, whose replies may be lost with it.
+     * The request's other durable steps must still be repeated.
+     */
+    public void forgetDurableSteps(DurableRecord lostRecord) {
+        if (lostRecord.record() instanceof StreamRecord.Step lost) {
+            String calleePrefix = lost.callPath().isEmpty() ? "" : lost.callPath() + ".";
+            durableStepsByCall.forEach((call, steps) -> {
+                if (call.equals(new CallId(lost.request().id(), lost.callPath()))) {
+                    steps.removeIf(step -> lostRecord.equals(step.findRecord()));
+                } else if (call.requestId() == lost.request().id()
+                        && call.callPath().startsWith(calleePrefix)) {
+                    steps.clear();
+                }
+            });
+        }
     }
 
     public Program decodeProgram(byte[] handle) {
