@@ -259,18 +259,19 @@ public final class Benchmark implements AutoCloseable {
 
     private BaselineMetrics measureBaseline() throws InterruptedException {
         long startBytes = monitor.sealHistory();
-        Usage startUsage = monitor.readUsage(progress);
+        Usage startUsage = readMeasuredUsage();
         progress.accept("Offering %,d requests/s of live traffic"
                 .formatted(profile.traffic().requestsPerSecond()));
         LoadRun load = startLiveLoad(Phase.BASELINE);
-        Usage windowStartUsage = warmUp(load);
+        warmUp(load);
+        Usage windowStartUsage = readMeasuredUsage();
         long windowStartNanos = System.nanoTime();
         Thread.sleep(Duration.ofSeconds(profile.timing().baselineSeconds()));
         var window = new Interval(windowStartNanos, System.nanoTime());
-        Usage windowUsage = monitor.readUsage(progress).minus(windowStartUsage);
+        Usage windowUsage = readMeasuredUsage().minus(windowStartUsage);
         SampleLog log = stopLoad(Phase.BASELINE, load);
         monitor.waitUntilIdle();
-        long callCount = monitor.readUsage(progress).minus(startUsage).calls();
+        long callCount = readMeasuredUsage().minus(startUsage).calls();
         var metrics = BaselineMetrics.compute(log, window, windowUsage, callCount, monitor.sealHistory() - startBytes);
         progress.accept(
                 "  %,.0f requests/s, query p99 %.1f ms, command p99 %.1f ms; per call %.0f us of CPU, %.0f B of log"
@@ -283,8 +284,13 @@ public final class Benchmark implements AutoCloseable {
         return metrics;
     }
 
-    /** Returns the usage at the end. It is read throughout, so that this path is warm before the window too. */
-    private Usage warmUp(LoadRun load) throws InterruptedException {
+    /** A stale counter would falsify the baseline's costs, so it is a violation. */
+    private Usage readMeasuredUsage() {
+        return monitor.readUsage(warning -> addViolations("counters", List.of(warning.strip())));
+    }
+
+    /** Reads the usage throughout, so that this path is warm before the window too. */
+    private void warmUp(LoadRun load) throws InterruptedException {
         long endNanos = System.nanoTime()
                 + Duration.ofSeconds(profile.timing().warmupSeconds()).toNanos();
         Usage usage = monitor.readUsage(progress);
@@ -305,7 +311,6 @@ public final class Benchmark implements AutoCloseable {
                                 added.logCpuNanos() / 1e9 / seconds));
             }
         }
-        return usage;
     }
 
     private RepairResult measureRepair(Consumer<RepairResult> saveUnverified) throws InterruptedException {
