@@ -25,4 +25,19 @@ class ClusterGrowthTest {
         assertThat(directory.readClusterFile().getLogGroupCount()).isOne();
         assertThat(staleData).exists();
     }
+
+    @Test
+    void urlOfANewNodeHasItsIpv6AddressInBrackets(@TempDir Path path) throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(
+                path, ClusterSpec.builder("script").service("s0", 1).build());
+
+        try (ClusterGrowth growth = new ClusterGrowth(directory, null, _ -> {})) {
+            growth.writeGroup(List.of("::1"));
+        }
+
+        assertThat(directory.readClusterFile().getLogNodes(1)).hasSize(3).allSatisfy(node -> {
+            assertThat(node.getBaseUrl()).hasHost("[::1]");
+            assertThat(node.getPorts()).contains(node.getBaseUrl().getPort());
+        });
+    }
 }

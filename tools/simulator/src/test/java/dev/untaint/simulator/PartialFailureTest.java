@@ -138,6 +138,17 @@ class PartialFailureTest {
         scenario.assertPromisesHold();
     }
 
+    /** The verdict needs 2.2 s of starvation. The last observation of the delay would still be valid then. */
+    @Test
+    void keepsAnOwnerThatRecoversJustBeforeTheVerdict() {
+        Runnable heal = home.getProcess().slowDown(100, false);
+        scenario.runFor(2_000);
+        heal.run();
+        scenario.runFor(RECOVERY_MILLIS);
+
+        assertThat(cluster.getDurableState().getMoves()).isEmpty();
+    }
+
     @Test
     void movesOnlyTheShardWhenOneOwnerDoesNotReachTheLeader() {
         cluster.getNetwork().breakLink(home.getNodeId(), log.findLeader().getNodeId());
