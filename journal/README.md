@@ -153,6 +153,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Earlier measurements](earlier-measurements.md)
 - [Exact checks in place of three allowances](simulator-checks.md)
 - [Random runs with losses, expired closures and spilling](random-run-gaps.md)
+- [A review of changed checks and expectations](reviewed-checks.md)
 - [Checking that the money adds up](payout-sums.md)
 
 ## Other systems

@@ -16,7 +16,7 @@ The aborted step records its reads. A child request runs again, and shares the b
 The tests inject the error. A really full heap was not tested. Outside the shard's tasks, the event loop [closes its connections and goes on](bugs/full-heap-ends-event-loop.md).
 
 With 1,000 processes on one machine, one could not start a thread while it read a shared ring. No JVM option covers that, so its loop ended, and it accepted connections for minutes without answering.
-Such an error now closes that connection, as it does for a socket. And a node that is a process of its own exits if a loop ends, or any thread has an uncaught `OutOfMemoryError`. The exit itself has no test.
+Such an error now closes that connection, as it does for a socket. And a node that is a process of its own exits if a loop ends, or any thread has an uncaught `OutOfMemoryError`. `NodeMainTest` covers the exit.
 
 ## A long task
 

@@ -21,7 +21,7 @@ For lost honest requests, the loss test also has keys whose requests lose nothin
 
 Planted errors were caught: an inverted match of expired work by 3 of 3 expiry seeds, and a spill file that zeroes its earlier extents by 7 of 12 spilling seeds.
 
-The first loss runs failed in the harness, which demands that a call that runs again repeats its durable steps. A request that has lost a record may run anew, so `Simulation.loseLaterRecords` drops that demand for those requests only.
+The first loss runs failed in the harness, which demands that a call that runs again repeats its durable steps. A request that has lost a record may run anew, so `Simulation.loseLaterRecords` drops that demand, [only for the lost steps and their calls' callees](reviewed-checks.md#changed-expectations).
 
 ## Loosened checks
 
@@ -29,8 +29,8 @@ The first loss runs failed in the harness, which demands that a call that runs a
 |---|---|
 | The repair timeout of `incident.yaml` had gone from 300 to 900 s. | Restored. The replay at full size takes 457 s, so it fails the profile. |
 | `bench` went on without a log node's agent, and still called the run cold and verified. | It goes on, and reports a violation. |
-| `bench` goes on with a node's stale counters. | Still loose. It says so, and only the costs depend on them. |
-| The replay's verifier checks attempts by count and checksum, and allows one wrong seller per stop. | Still loose. No slice has both an attempt and its emit, and a stopped request is a known issue. The money check is no longer skipped after a stop. |
+| `bench` goes on with a node's stale counters. | It goes on, and reports a violation if the baseline's costs use them. |
+| The replay's verifier checks attempts by count and checksum, and allows one wrong seller per stop. | The checksum [is exact enough](reviewed-checks.md#loosened-checks), and the bound on sellers is still loose. The money check is no longer skipped after a stop. |
 | An aborted attempt's read justifies a removal, and an `unknown` effect needs no confirmation. | Kept, since [the oracle was wrong](bugs/replay-seed-failures.md#the-oracle-was-wrong). |
 | `RootTokenRotationTest` repeats a call after 503. | Kept. An election gives 503 whatever the token, and the next response is checked. |
 | Retention refusals, `HeldWorkTest`, `StalledOwnerTest`, the ramp and `StoredRequestsTest` | Unchanged since [two](simulator-checks.md) [entries](replay-port.md) explained them. The last two follow the product, so a test alone cannot restore them. |

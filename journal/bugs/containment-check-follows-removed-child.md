@@ -14,3 +14,7 @@ reconciled effects: only their consequences survive a removed emitter. A removed
 **Fix.** The bounds of an epoch follow a cause only if its emitter is not removed in that epoch. That holds for possible members too, which makes their bound tighter. The product is unchanged.
 
 **Test.** `CauseTest.containmentHoldsTheConsequenceOfAReconciledEffectOnlyWhileItsChildRequestIsNotRemoved` failed with the seed's message. It also shows that the hold returns once a revert restores the child.
+
+**Review,** by reading, by a model that did not write the change. The check is as strict as the docs. Without a reconciler, a removed emitter's consequence is removed or refused, so it has no steps in these bounds.
+With one, `causes.md` lets its effects run once a repair has cleaned the emitter. An attempt before that repair's commit is still judged by the earlier epoch, in which the emitter is a member.
+The bounds follow no pair, as before. So they demand no hold if a removed emitter's reconciled effect is `unchanged` because another tainted request now makes the emit. What the product does then was not tested.

@@ -3,7 +3,7 @@
 - **Found by** a model-run tester, with fsyncs of 500 ms on all log nodes.
 - **Symptom.** Two of five graceful stops each failed about 100 requests with 503. No write was lost. The tester also saw `/v1/status` time out on such disks, which was not examined.
 - **Cause.** The transfer before a stop needs a follower that lags by at most 250 ms, and commits within 100 ms, so none starts. The election that follows takes two rounds and 5 to 6 s, and calls wait for only 5 s.
-- **Attempts**, both in the commit "Try to transfer leadership on slow disks before a stop", which is reverted. Each had five stops, on a loaded machine.
+- **Attempts**, both in `e4dbb57d`, "Try to transfer leadership on slow disks before a stop", which `5af2b1d3` reverts. Each had five stops, on a loaded machine.
 
   | attempt | time without a leader | stops with failures |
   |---|---|---|

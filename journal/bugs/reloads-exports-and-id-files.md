@@ -11,4 +11,4 @@ All were found by model-written tests and reviews of `4a12fc92`.
 | `--output` replaced a FIFO or a link. | The atomic rename. | Anything but a regular file is written in place. | Renaming onto the link's target would replace the file behind `/dev/stdout`. |
 | Growth failed with "port -1". | The URL was concatenated, so an IPv6 address had no brackets. | The constructor of `URI` adds them, and refuses an invalid name. | |
 
-`RootTokenRotationTest` covers the rotation. The IPv6 address has no test in the project.
+`RootTokenRotationTest` covers the rotation. `ClusterGrowthTest` covers the IPv6 address.
