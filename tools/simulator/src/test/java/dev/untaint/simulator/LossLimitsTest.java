@@ -29,6 +29,8 @@ import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The known issues of an accepted loss. */
 class LossLimitsTest {
@@ -204,12 +206,11 @@ class LossLimitsTest {
 
     /** The callee has no operations, so it has no record. Its revision survives, and that of its caller is lost. */
     @Test
-    @ExpectedFailure(message = "NullPointerException.*Executions.describeOriginal")
     void reapplicationRerunsTheCallerOfACalleeWithoutARecord() {
         var scenario = new Scenario();
         scenario.runCommand(USER, A, set(80));
         scenario.runCommand(FORGER, A, set(999));
-        scenario.runCommand(USER, A, GET, call(Program.createCommand(B)));
+        scenario.runCommand(USER, A, GET, call(Program.createCommand(B)), ADD_REGISTER);
         scenario.runFor(1_000);
         GroupBackup backup = GroupBackup.create(scenario.getCluster(), 0);
         long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
@@ -217,7 +218,30 @@ class LossLimitsTest {
 
         assertThatCode(() -> scenario.restoreAndAcceptLoss(backup)).doesNotThrowAnyException();
 
-        assertThat(scenario.readField(A)).as("the rate after the reapplication").isEqualTo(new Value.Int(80));
+        assertThat(scenario.readField(A)).as("the rate after the reapplication").isEqualTo(new Value.Int(160));
+    }
+
+    /** The callee has operations only with the corrected input, so only its revision has a step. */
+    @ParameterizedTest
+    @EnumSource(names = {"REPLAY", "REVERT"})
+    void reapplicationRebindsARevisedCalleeWithoutARecord(RepairKind lostKind) {
+        var scenario = new Scenario();
+        scenario.runCommand(USER, A, set(80));
+        scenario.runCommand(FORGER, A, set(999));
+        var addIfEven = new Instruction.Choose(List.of(List.of(ADD_REGISTER), List.of()));
+        scenario.runCommand(USER, A, GET, call(Program.createCommand(B, addIfEven)));
+        scenario.runFor(1_000);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 0);
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(80));
+        if (lostKind == RepairKind.REVERT) {
+            scenario.runRepair(RepairKind.REVERT, repairId);
+        }
+        List<Object> expected = Stream.of(A, B).map(scenario::readField).toList();
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(Stream.of(A, B).map(scenario::readField)).isEqualTo(expected);
     }
 
     @Test

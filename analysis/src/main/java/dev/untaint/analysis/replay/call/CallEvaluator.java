@@ -201,7 +201,10 @@ final class CallEvaluator {
 
     private void evaluateActive(CallData data) {
         CallBinding binding = data.links.binding;
-        StopReason own = data.original.findObstacle();
+        boolean lacksInput = data.lacksOriginalInput();
+        StopReason own = lacksInput && data.findChangedInput() != null
+                ? StopReason.RECORD_INCOMPLETE
+                : data.original.findObstacle();
         // A provisional reason must stay, since it decides when the stop is final.
         own = data.revokedCause != null && (own == null || !own.isProvisional()) ? StopReason.CAUSE_CHANGED : own;
         Boolean permission = binding != null
@@ -256,9 +259,10 @@ final class CallEvaluator {
         }
         callees.bindCallees(data, schedule, Math.min(schedule.orders.size(), data.committedCount), permission);
         boolean awaits = data.awaitedCount > 0;
-        data.speculative &= obstacle == null && !data.executing;
+        data.speculative &= obstacle == null && !data.executing && !lacksInput;
         needsRerun |= data.speculative;
         if (mayRun
+                && !lacksInput
                 && !awaits
                 && !data.executing
                 && (needsRerun

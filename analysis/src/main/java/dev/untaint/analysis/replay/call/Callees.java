@@ -144,7 +144,10 @@ final class Callees {
         long lastTimestamp = StepSchedule.getLastTimestamp(data);
         long flags =
                 HashCommon.murmurHash3(lastTimestamp) + 4 * sleepFloorMillis + (permitted ? 1 : 0) + (hasReply ? 2 : 0);
-        long hash = CallScope.hashMessage(flags, order, input);
+        // A callee without a record may have registered before the outline was known. Only a revision leads to that.
+        boolean owesOriginalInput =
+                data.outline == null && scope.context.earlier.hasRevisionsAfter(data.origin.firstEpoch());
+        long hash = CallScope.hashMessage(owesOriginalInput ? ~flags : flags, order, input);
         if (hash != link.bindHash()) {
             CallReport report = postponesInput ? StepWalk.findReport(data, outgoing) : null;
             if (report != null && !CallReport.isCurrent(report, outgoing)) {

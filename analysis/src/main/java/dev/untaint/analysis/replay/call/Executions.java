@@ -110,8 +110,8 @@ final class Executions {
     @SuppressWarnings("ReferenceEquality")
     private void requestRun(
             CallData data, boolean reruns, int round, int attempt, List<TaskItem.FurtherRead> askedReads) {
-        if (!data.original.exists && data.findChangedInput() == null) {
-            // Its caller or sender has retracted it while the previous task ran.
+        if ((!data.original.exists && data.findChangedInput() == null) || data.lacksOriginalInput()) {
+            // Its caller or sender has retracted it, or has bound it without an outline, while the previous task ran.
             onResult(data, data.original, 0, new ItemResult.Skipped());
             return;
         }

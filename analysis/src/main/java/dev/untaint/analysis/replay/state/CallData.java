@@ -235,6 +235,17 @@ public final class CallData {
         return sent == null || Arrays.equals(sent.input(), original.findInput()) ? null : sent.input();
     }
 
+    /**
+     * Returns whether this is a callee without a record whose caller has bound it without an outline. Its handler
+     * cannot run until the caller has one, and binds it again.
+     */
+    public boolean lacksOriginalInput() {
+        return original.exists
+                && original.records.isEmpty()
+                && links.binding != null
+                && links.binding.originalInput() == null;
+    }
+
     /** Returns the order that the call's first step must follow. */
     public StepOrder getStart() {
         if (links.binding != null) {
