@@ -7,16 +7,23 @@ A signed one opened as `restored`, so the operator reversed the credit that they
 
 **Cause.** `MissingConsequences` took each first record of a consequence as a delivery, whatever its outcome.
 
-**Fix.** A command that fails in its first step is no delivery, since that step records only its reads. The rows, the cache's version and the expiry share this filter.
-So the removal of such a command gives no row either: it had written nothing, and its consumer had got the failure.
+**First fix.** `f8538aeb` ignored a command that fails in its first step. One that failed after a call, or was aborted, still counted, and so did one that failed only in a replay.
 
-**Cost.** None. No format changes.
+**Fix.** One rule replaces that filter: a history has a message exactly if one of its deliveries is not removed and succeeds in it. The outcome is that of the root call's last step, or of its last revision.
 
-**Test.** `MissedBookingTest.failedRedeliveryLeavesTheRowOfAMissingConsequenceUnchanged`.
+| delivery | makes up for a row | gets a row |
+|---|---|---|
+| succeeds | yes | once a repair removes it, or makes it fail |
+| fails live, in any step | no | no: its consumer has got the failure, and keeps the message |
+| is running or aborted, or has an unknown outcome | no | once a repair removes it, since its consumer may then get 409 |
 
-## What is left
+The reported case of a command that succeeds only in a replay cannot occur: a replay stops a client's failed request instead of rerunning it.
 
-These follow from the code, and have no test.
+`ConsequenceWatcher` also watches the unfinished deliveries of open rows, since their last step has no cause. A retained `ConsequenceExpired` has the outcomes among its causes, so no format changes.
 
-- A command that fails after a call still counts as delivered. It keeps its committed steps, and its first record does not say how it ends.
-- The filter reads the first run's outcome, so it misses a replay that changes that outcome.
+**Limit.** A command that fails may have committed earlier steps, also in another group, which the group that lists the row cannot see. Its row stays as it is, and the person with the dead letter decides.
+
+**Cost.** One lookup for each delivery with several steps that a row concerns. After a replay, a worklist with unchanged effects and the expiry read the revisions of each key that has an earlier consequence.
+
+**Tests.** `MissedBookingTest.failedRedeliveryLeavesTheRowOfAMissingConsequenceUnchanged` and `rowOfAMissingConsequenceFollowsTheOutcomeOfARedeliveryWithACall`, and `RedeliveryTest`.
+In random runs, `MissingConsequenceInvariant` compares the missing messages with the oracle's history.

@@ -9,6 +9,6 @@
 **Fix.** The call gets its id just before the refusal. An earlier id would let a retried step skip the lookup of its cause. No record has that id.
 The simulator's `CauseInvariant` knew such a refusal by its missing id, and now knows it by its message. `refusalOfAConsequenceWhoseEmitHasOnlyMovedIsDetected` failed until it did.
 
-**Left.** While a stalled shard has no reserved ids, the refusal still has neither header.
+That first fix ignored a shard whose reserved ids are used up, which still sent neither header. Such a call now waits like any other, and is looked up again.
 
-**Test.** `CauseTest.repairUndoesAConsequenceAndRefusesALateOneUntilItIsReverted`.
+**Test.** `CauseTest.repairUndoesAConsequenceAndRefusesALateOneUntilItIsReverted`, and `RefusedConsequenceTest`.

@@ -28,7 +28,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,12 +54,14 @@ class MissedBookingTest {
     private static final CommandRef<Void, Void> PUBLISH = CommandRef.of("bank", "publish", Void.class);
     private static final CommandRef<Long, Void> BOOK = CommandRef.of("bank", "book", Long.class);
     private static final CommandRef<Long, Void> FORWARD = CommandRef.of("bank", "forward", Long.class);
+    private static final CommandRef<Long, Void> RELAY = CommandRef.of("bank", "relay", Long.class);
     private static final CommandRef<Long, Void> SET_MODE = CommandRef.of("bank", "set_mode", Long.class);
     private static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("bank", "get_balance", Long.class);
     private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
     private static final EffectType<Long> MESSAGE = new EffectType<>("message", Long.class);
 
     private final BlockingQueue<String> tokens = new LinkedBlockingQueue<>();
+    private final Semaphore relayPermits = new Semaphore(0);
 
     @TempDir
     private Path directory;
@@ -225,15 +229,51 @@ class MissedBookingTest {
             assertThat(consumeMessage(cluster, token)).isEqualTo(409);
             String revertId = runRepair(cluster, RepairRequest.revert(removalId));
 
-            assertThat(consumeMessage(cluster, token, -99)).isEqualTo(422);
+            assertThat(consumeMessage(cluster, token, BOOK, -99)).isEqualTo(422);
             assertThat(listOpenRows(cluster, revertId)).containsExactly("missing_consequence book 99");
 
             signOffFirstRow(cluster, revertId);
-            assertThat(consumeMessage(cluster, token, -99)).isEqualTo(422);
+            assertThat(consumeMessage(cluster, token, BOOK, -99)).isEqualTo(422);
             assertThat(listOpenRows(cluster, revertId)).isEmpty();
 
             assertThat(consumeMessage(cluster, token)).isEqualTo(200);
             assertThat(listOpenRows(cluster, revertId)).containsExactly("missing_consequence book 99");
+        }
+    }
+
+    @Test
+    void rowOfAMissingConsequenceFollowsTheOutcomeOfARedeliveryWithACall() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            forgeRate(cluster, "ada", PUBLISH);
+            String token = tokens.take();
+            String removalId = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("attacker")));
+            assertThat(consumeMessage(cluster, token, RELAY, -99)).isEqualTo(409);
+            String revertId = runRepair(cluster, RepairRequest.revert(removalId));
+            List<String> openRow = List.of("missing_consequence relay -99");
+
+            relayPermits.release();
+            assertThat(consumeMessage(cluster, token, RELAY, -99)).isEqualTo(422);
+            assertThat(listOpenRows(cluster, revertId))
+                    .as("the rows after a failure")
+                    .isEqualTo(openRow);
+
+            cluster.call("accomplice", BOOK, "relayed", 100L);
+            var redelivery = new FutureTask<>(() -> consumeMessage(cluster, token, RELAY, -99));
+            Thread.ofVirtual().start(redelivery);
+            await().until(relayPermits::hasQueuedThreads);
+            assertThat(listOpenRows(cluster, revertId))
+                    .as("the rows before the end")
+                    .isEqualTo(openRow);
+            relayPermits.release(Integer.MAX_VALUE);
+            assertThat(redelivery.get()).isEqualTo(200);
+            assertThat(listOpenRows(cluster, revertId))
+                    .as("the rows after a success")
+                    .isEmpty();
+
+            runRepair(cluster, RepairRequest.replay(Selector.ofPrincipal("accomplice")));
+            assertThat(listOpenRows(cluster, revertId))
+                    .as("the rows after a failure in a replay")
+                    .isEqualTo(openRow);
         }
     }
 
@@ -332,12 +372,16 @@ class MissedBookingTest {
     }
 
     private static int consumeMessage(TestCluster cluster, String token) throws Exception {
-        return consumeMessage(cluster, token, 99);
+        return consumeMessage(cluster, token, BOOK, 99);
     }
 
     /** Returns the status of the response. */
-    private static int consumeMessage(TestCluster cluster, String token, long cents) throws Exception {
-        URI url = cluster.getClusterFile().getServiceNode("bank-0").httpUrl().resolve("/v1/bank/seller/book");
+    private static int consumeMessage(TestCluster cluster, String token, CommandRef<Long, Void> command, long cents)
+            throws Exception {
+        URI url = cluster.getClusterFile()
+                .getServiceNode("bank-0")
+                .httpUrl()
+                .resolve("/v1/bank/seller/" + command.name());
         HttpRequest request = HttpRequest.newBuilder(url)
                 .headers("Untaint-Principal", "consumer", "Untaint-Cause", token)
                 .POST(HttpRequest.BodyPublishers.ofString(Long.toString(cents)))
@@ -399,6 +443,15 @@ class MissedBookingTest {
                                 throw new HandlerFailedException("insufficient funds");
                             }
                             context.add(BALANCE, cents);
+                        },
+                        PUBLIC,
+                        RESUBMITTABLE)
+                .voidCommand(
+                        RELAY,
+                        (context, cents) -> {
+                            context.call(SET_MODE, "relayed", 0L);
+                            relayPermits.acquireUninterruptibly();
+                            context.call(BOOK, "relayed", cents);
                         },
                         PUBLIC,
                         RESUBMITTABLE)

@@ -466,7 +466,8 @@ public sealed interface StreamRecord {
     /**
      * Only in a group's retained records: an expired consequence that ran in {@code epoch}.
      *
-     * @param causes those of the closures that have its request, in epoch order
+     * @param causes in epoch order, those of the closures that have its request, and one for each history in which
+     *     it does not succeed
      */
     @Tag(126)
     record ConsequenceExpired(

@@ -6,6 +6,7 @@ import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Fork;
@@ -241,14 +242,7 @@ public final class Admission {
         parts.repair.lookups.addExact(StreamMessage.LookupItem.ofCause(cause), (verdict, lookupEpoch) -> {
             String effect = "effect " + Ids.formatEffectId(cause.effectId());
             if (verdict != Verdict.SURVIVING) {
-                // The consumer drops the message, and a later repair may rely on the effect again.
-                long position = session.stream.append(new StreamRecord.ConsequenceRefused(
-                        lookupEpoch,
-                        cause.effectId(),
-                        call.key,
-                        call.handler,
-                        StreamRecord.MissedCommand.limitInput(call.input)));
-                session.stream.awaitDurable(position, () -> refuseConsequence(call, effect));
+                recordRefusal(call, cause, lookupEpoch, () -> refuseConsequence(call, effect));
             } else if (cause.epoch() < parts.repair.lookups.getExpiredEpoch()) {
                 parts.runner.abort(
                         call,
@@ -261,11 +255,22 @@ public final class Admission {
         });
     }
 
-    /** The id is assigned only now, since a call that has one is not looked up again. */
+    /** The consumer drops the message after the response, and a later repair may rely on the effect again. */
+    private void recordRefusal(Call call, Cause cause, int epoch, Runnable onDurable) {
+        long position = session.stream.append(new StreamRecord.ConsequenceRefused(
+                epoch, cause.effectId(), call.key, call.handler, StreamRecord.MissedCommand.limitInput(call.input)));
+        session.stream.awaitDurable(position, onDurable);
+    }
+
+    /** The id is assigned only now, since a call that has one is not looked up again. One that gets none is. */
     private void refuseConsequence(Call call, String effect) {
-        if (!call.hasEnded()) {
-            assignId(call, context.getMonotonicMillis());
+        if (call.hasEnded()) {
+            return;
+        }
+        if (assignId(call, context.getMonotonicMillis())) {
             parts.runner.abort(call, Outcome.REQUEST_UNDONE, Cause.REFUSAL_PREFIX + effect);
+        } else {
+            parked.add(call);
         }
     }
 
@@ -273,6 +278,9 @@ public final class Admission {
         boolean undone = verdict != Verdict.SURVIVING;
         if (parts.resumption.restartIfAborted(call, undone)) {
             retryStep(call);
+        } else if (undone && call.cause != null && call.cause.kind() != Cause.Kind.RECONCILED && repeatsFailure(call)) {
+            // The removal of a failed command gives no row, since its consumer has kept the message until now.
+            recordRefusal(call, call.cause, lookupEpoch, () -> parts.runner.abortUndone(call, lookupEpoch));
         } else if (undone) {
             call.dropped = verdict == Verdict.DROPPED;
             parts.runner.abortUndone(call, lookupEpoch);
@@ -280,6 +288,12 @@ public final class Admission {
             call.epoch = lookupEpoch;
             retryStep(call);
         }
+    }
+
+    private static boolean repeatsFailure(Call call) {
+        CallJournal.Entry entry = call.attempt == null ? null : call.attempt.entry;
+        RecordedOutput output = entry == null ? null : entry.call().output();
+        return output != null && output.outcome() != Outcome.OK;
     }
 
     private void startStep(Call call, long nowMillis) {

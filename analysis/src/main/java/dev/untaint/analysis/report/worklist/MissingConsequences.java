@@ -5,7 +5,6 @@ import dev.untaint.analysis.history.Index;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.Outcome;
-import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StoredRecord;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.StreamRecord.ClosureCause;
@@ -19,16 +18,18 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the consequences that one group lacks after a repair, whatever has become of their effects. All
- * commands with one cause, service, key and handler count as deliveries of one message. One thread uses it at a time.
+ * commands with one cause, service, key and handler count as deliveries of one message. A history has the message
+ * exactly if one of them is not removed and succeeds in it. One thread uses it at a time.
  */
 public final class MissingConsequences {
     /**
@@ -75,8 +76,13 @@ public final class MissingConsequences {
         void forEachExpired(ObjIntConsumer<ConsequenceExpired> action);
     }
 
-    /** A command that ran in {@code epoch}. {@code causes} are in epoch order. */
-    private record Delivery(Message message, int epoch, List<ClosureCause> causes) {
+    /**
+     * A command that ran in {@code epoch}.
+     *
+     * @param causes in epoch order. A command that is not removed and does not succeed has a cause too:
+     *     {@link #FAILED_IN_REPLAY} or {@link #NOT_SUCCEEDED}.
+     */
+    private record Delivery(Message message, int epoch, List<ClosureCause> causes, boolean isUnfinished) {
         /** Returns the cause with which it is removed after {@code lastEpoch}, or {@link Closure#NO_CAUSE}. */
         long findRemovalCause(int lastEpoch) {
             long cause = causes.reversed().stream()
@@ -104,10 +110,17 @@ public final class MissingConsequences {
         }
     }
 
+    /** Its consumer has acknowledged the message, so it is lost like a command that the replay has stopped. */
+    private static final long FAILED_IN_REPLAY = MemberBatch.STOPPED;
+
+    /** Its consumer still has the message, so it is neither kept nor lost. */
+    private static final long NOT_SUCCEEDED = MemberBatch.RETAINED;
+
     private final History history;
     private final Topology topology;
     private final List<Closure> closures;
     private final long endOffset;
+    private final ConsequenceOutcomes outcomes;
 
     /** {@code closures} are those of the repairs that are done. */
     public MissingConsequences(History history, Topology topology, List<Closure> closures) {
@@ -117,6 +130,7 @@ public final class MissingConsequences {
                 .sorted(Comparator.comparingInt(Closure::epoch))
                 .toList();
         endOffset = history.getEndOffset();
+        outcomes = new ConsequenceOutcomes(history, topology, this.closures, endOffset);
     }
 
     /** Returns the offset from which on this ignores commands. */
@@ -124,15 +138,19 @@ public final class MissingConsequences {
         return endOffset;
     }
 
-    /** Visits the messages that are missing after the repair of {@code epoch}. */
-    public void visitAll(int epoch, Records records, Visitor visitor) {
+    /**
+     * Visits the messages that are missing after the repair of {@code epoch}.
+     *
+     * @param onUnfinished gets the request ids of their deliveries that have no outcome before {@link #getEndOffset}
+     */
+    public void visitAll(int epoch, Records records, LongConsumer onUnfinished, Visitor visitor) {
         LongSet missingIds = new LongOpenHashSet();
         forEachLoss(epoch, records, message -> missingIds.add(message.deriveRowId()));
         if (missingIds.isEmpty()) {
             return;
         }
         LongSet restoredIds = new LongOpenHashSet();
-        forEachDelivery(records, delivery -> {
+        forEachDelivery(records, missingIds::contains, delivery -> {
             long rowId = delivery.message.deriveRowId();
             if (!missingIds.contains(rowId)) {
                 return;
@@ -140,6 +158,8 @@ public final class MissingConsequences {
                 missingIds.remove(rowId);
             } else if (delivery.isKept(Integer.MAX_VALUE)) {
                 restoredIds.add(rowId);
+            } else if (delivery.isUnfinished) {
+                onUnfinished.accept(delivery.message.requestId);
             }
         });
         forEachLoss(epoch, records, message -> {
@@ -150,7 +170,7 @@ public final class MissingConsequences {
     }
 
     private void forEachLoss(int epoch, Records records, Consumer<Message> action) {
-        forEachDelivery(records, delivery -> {
+        forEachDelivery(records, _ -> false, delivery -> {
             if (delivery.isLost(epoch)) {
                 action.accept(delivery.message);
             }
@@ -159,21 +179,28 @@ public final class MissingConsequences {
     }
 
     /** A command is retained before it expires, so this order omits none. It may visit one twice. */
-    private void forEachDelivery(Records records, Consumer<Delivery> action) {
-        forEachCommand(Terms.ofAllConsequences(), 0, endOffset, (_, delivery) -> action.accept(delivery));
+    private void forEachDelivery(Records records, LongPredicate isRequiredRow, Consumer<Delivery> action) {
+        forEachCommand(
+                Terms.ofAllConsequences(),
+                0,
+                endOffset,
+                resolveDeliveries(isRequiredRow, (_, delivery) -> action.accept(delivery)));
         records.forEachExpired((expired, shardId) -> action.accept(new Delivery(
                 Message.convertRecord(topology.getShard(shardId).service(), expired),
                 expired.epoch(),
-                addCauses(expired.causes(), expired.requestId()))));
+                addCauses(expired.causes(), expired.requestId()),
+                false)));
     }
 
     /** Passes on the row id of each command from {@code fromOffset} on. */
     public void forEachRowId(long fromOffset, LongConsumer action) {
         forEachCommand(
-                Terms.ofAllConsequences(),
-                fromOffset,
-                endOffset,
-                (_, delivery) -> action.accept(delivery.message.deriveRowId()));
+                Terms.ofAllConsequences(), fromOffset, endOffset, (_, message) -> action.accept(message.deriveRowId()));
+    }
+
+    /** Returns whether the command {@code requestId} has its last step at {@code fromOffset} or later. */
+    public boolean hasEnded(long requestId, long fromOffset) {
+        return outcomes.findLiveOutcome(requestId, fromOffset) != null;
     }
 
     /**
@@ -186,11 +213,11 @@ public final class MissingConsequences {
             long fromOffset, long toOffset, Records records, BiConsumer<StoredRecord, ConsequenceExpired> visitor) {
         LongSet rowIds = new LongOpenHashSet();
         LongSet emitterIds = new LongOpenHashSet();
-        BiConsumer<StoredRecord, Delivery> addRowId = (_, delivery) -> {
+        BiConsumer<StoredRecord, Message> addRowId = resolveDeliveries(_ -> false, (_, delivery) -> {
             if (delivery.mayHaveRow()) {
                 rowIds.add(delivery.message.deriveRowId());
             }
-        };
+        });
         forEachCommand(Terms.ofAllConsequences(), fromOffset, toOffset, addRowId.andThen((stored, _) -> {
             var step = (StreamRecord.Step) stored.record();
             emitterIds.add(Objects.requireNonNull(step.details().cause()).requestId());
@@ -199,7 +226,8 @@ public final class MissingConsequences {
             return;
         }
         for (Closure closure : closures) {
-            long firstOffset = Math.max(toOffset, closure.firstOffset());
+            // A command that fails in a replay is no member, so it may precede the closure's range.
+            long firstOffset = closure.isReplay() ? toOffset : Math.max(toOffset, closure.firstOffset());
             if (firstOffset < closure.endOffset()) {
                 emitterIds.forEach((long id) ->
                         forEachCommand(Terms.ofConsequences(id), firstOffset, closure.endOffset(), addRowId));
@@ -212,32 +240,91 @@ public final class MissingConsequences {
         if (rowIds.isEmpty()) {
             return;
         }
-        forEachCommand(Terms.ofAllConsequences(), fromOffset, toOffset, (stored, delivery) -> {
-            Message message = delivery.message;
-            if (rowIds.contains(message.deriveRowId())) {
-                visitor.accept(
-                        stored,
-                        new ConsequenceExpired(
-                                delivery.epoch,
-                                message.effectId,
-                                message.requestId,
-                                message.key,
-                                message.handler,
-                                StreamRecord.MissedCommand.limitInput(message.input),
-                                delivery.causes));
-            }
-        });
+        forEachCommand(
+                Terms.ofAllConsequences(),
+                fromOffset,
+                toOffset,
+                resolveDeliveries(rowIds::contains, (stored, delivery) -> {
+                    Message message = delivery.message;
+                    if (rowIds.contains(message.deriveRowId())) {
+                        visitor.accept(
+                                stored,
+                                new ConsequenceExpired(
+                                        delivery.epoch,
+                                        message.effectId,
+                                        message.requestId,
+                                        message.key,
+                                        message.handler,
+                                        StreamRecord.MissedCommand.limitInput(message.input),
+                                        delivery.causes));
+                    }
+                }));
     }
 
-    private void forEachCommand(long term, long fromOffset, long toOffset, BiConsumer<StoredRecord, Delivery> action) {
+    /** Passes on the first step of each consequence. */
+    private void forEachCommand(long term, long fromOffset, long toOffset, BiConsumer<StoredRecord, Message> action) {
         history.find(Index.REPAIR, term, fromOffset, toOffset, stored -> {
-            Message message = findMessage(stored);
-            if (message != null) {
-                int epoch = ((StreamRecord.Step) stored.record()).epoch();
-                action.accept(stored, new Delivery(message, epoch, addCauses(List.of(), message.requestId)));
+            if (stored.record() instanceof StreamRecord.Step step
+                    && step.details().findConsequenceCause() != null) {
+                action.accept(
+                        stored,
+                        new Message(
+                                Objects.requireNonNull(step.details().cause()).effectId(),
+                                step.request().id(),
+                                topology.getShard(stored.shardId()).service(),
+                                step.key(),
+                                step.handler(),
+                                Objects.requireNonNullElse(step.input(), new byte[0])));
             }
             return true;
         });
+    }
+
+    /**
+     * Returns a visitor of commands that passes on the deliveries of the required rows, and all that a repair may have
+     * lost. A command whose consumer has got a failure is none: no replay reruns it, and the consumer has the message.
+     */
+    private BiConsumer<StoredRecord, Message> resolveDeliveries(
+            LongPredicate isRequiredRow, BiConsumer<StoredRecord, Delivery> action) {
+        return (stored, message) -> {
+            var first = (StreamRecord.Step) stored.record();
+            Map<Integer, Boolean> failures = outcomes.findReplayFailures(message.service, first);
+            if (failures.isEmpty()
+                    && closures.stream().noneMatch(closure -> closure.contains(message.requestId))
+                    && !isRequiredRow.test(message.deriveRowId())) {
+                return;
+            }
+            Outcome outcome = first.outcome() != null
+                    ? first.outcome()
+                    : outcomes.findLiveOutcome(message.requestId, stored.offset());
+            if (outcome == null
+                    || outcome == Outcome.OK
+                    || outcome == Outcome.OUTCOME_UNKNOWN
+                    || outcome == Outcome.REQUEST_UNDONE) {
+                List<ClosureCause> causes = listCauses(message.requestId, outcome == Outcome.OK, failures);
+                action.accept(stored, new Delivery(message, first.epoch(), causes, outcome == null));
+            }
+        };
+    }
+
+    /** Returns {@link Delivery#causes}. {@code hasSucceeded} is of the live run, and {@code failures} of replays. */
+    private List<ClosureCause> listCauses(long requestId, boolean hasSucceeded, Map<Integer, Boolean> failures) {
+        List<ClosureCause> causes = new ArrayList<>();
+        if (!hasSucceeded) {
+            causes.add(new ClosureCause(0, NOT_SUCCEEDED));
+        }
+        boolean failsInReplay = false;
+        for (Closure closure : closures) {
+            failsInReplay = failures.getOrDefault(closure.epoch(), failsInReplay);
+            long cause = closure.findCause(requestId);
+            if (cause != Closure.NO_CAUSE && !MemberBatch.isKept(cause)) {
+                causes.add(new ClosureCause(closure.epoch(), cause));
+            } else if (cause != Closure.NO_CAUSE || failures.containsKey(closure.epoch())) {
+                long keptCause = failsInReplay ? FAILED_IN_REPLAY : MemberBatch.RESTORED;
+                causes.add(new ClosureCause(closure.epoch(), hasSucceeded ? keptCause : NOT_SUCCEEDED));
+            }
+        }
+        return causes;
     }
 
     /** Returns {@code knownCauses}, followed by the causes that later closures have for {@code requestId}. */
@@ -251,30 +338,5 @@ public final class MissingConsequences {
             }
         }
         return causes;
-    }
-
-    /** Returns null unless {@code stored} is the first step of a consequence that counts as a delivery. */
-    private @Nullable Message findMessage(StoredRecord stored) {
-        if (!(stored.record() instanceof StreamRecord.Step step)
-                || step.details().findConsequenceCause() == null
-                || hasFailedWithoutOutputs(step.details())) {
-            return null;
-        }
-        return new Message(
-                Objects.requireNonNull(step.details().cause()).effectId(),
-                step.request().id(),
-                topology.getShard(stored.shardId()).service(),
-                step.key(),
-                step.handler(),
-                Objects.requireNonNullElse(step.input(), new byte[0]));
-    }
-
-    /** A call that fails in its first step has written, sent and emitted nothing. */
-    private static boolean hasFailedWithoutOutputs(StepDetails details) {
-        Outcome outcome = details.callOutcome();
-        return details.stepIndex() == 0
-                && outcome != null
-                && outcome != Outcome.OK
-                && outcome != Outcome.OUTCOME_UNKNOWN;
     }
 }

@@ -8,14 +8,18 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
 /**
- * Detects that a message which this node has listed as missing has run since, so that cached worklists are outdated.
+ * Detects that a message which this node has listed as missing has started or ended, which outdates cached worklists.
  * Other consequences leave the version as it is. Thread-safe. It stores nothing: a new leader's worklists are new.
  */
 final class ConsequenceWatcher {
     /** With more rows, each consequence changes the version. */
     private static final int MAX_ROW_COUNT = 1 << 20;
 
+    /** With more unfinished commands, each record changes the version. */
+    private static final int MAX_REQUEST_COUNT = 1 << 14;
+
     private final LongSet rowIds = new LongOpenHashSet();
+    private final LongSet unfinishedIds = new LongOpenHashSet();
 
     /** The commands before this offset are checked. */
     private long checkedOffset = Long.MAX_VALUE;
@@ -23,12 +27,20 @@ final class ConsequenceWatcher {
     private boolean hasOverflowed;
     private long version;
 
-    /** {@code rowId} has no delivery before {@code endOffset}. */
+    /** {@code rowId} has no successful delivery before {@code endOffset}. */
     synchronized void watchRow(long rowId, long endOffset) {
         checkedOffset = Math.min(checkedOffset, endOffset);
         hasOverflowed |= rowIds.size() >= MAX_ROW_COUNT;
         if (!hasOverflowed) {
             rowIds.add(rowId);
+        }
+    }
+
+    /** The delivery {@code requestId} has no outcome before {@code endOffset}. */
+    synchronized void watchRequest(long requestId, long endOffset) {
+        checkedOffset = Math.min(checkedOffset, endOffset);
+        if (unfinishedIds.size() < MAX_REQUEST_COUNT) {
+            unfinishedIds.add(requestId);
         }
     }
 
@@ -43,10 +55,16 @@ final class ConsequenceWatcher {
                 version++;
             }
         });
-        if (checkedOffset < history.getStartOffset()) {
+        if (checkedOffset < history.getStartOffset()
+                || (unfinishedIds.size() >= MAX_REQUEST_COUNT && checkedOffset < consequences.getEndOffset())) {
+            unfinishedIds.clear();
+            version++;
+        } else if (unfinishedIds.removeIf((long id) -> consequences.hasEnded(id, checkedOffset))) {
             version++;
         }
-        checkedOffset = rowIds.isEmpty() && !hasOverflowed ? Long.MAX_VALUE : consequences.getEndOffset();
+        checkedOffset = rowIds.isEmpty() && unfinishedIds.isEmpty() && !hasOverflowed
+                ? Long.MAX_VALUE
+                : consequences.getEndOffset();
         return version;
     }
 }

@@ -18,6 +18,7 @@ import dev.untaint.server.admin.routing.AdminServices;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -64,7 +65,8 @@ record MissedCommandRows(AdminServices services, RecordSource records, Consequen
     void forEachConsequence(int epoch, int lastEpoch, Consumer<ObjectNode> sink) {
         var consequences = new MissingConsequences(
                 services.local().readGroup(LogGroup::getHistory), services.getTopology(), listClosures(lastEpoch));
-        consequences.visitAll(epoch, createConsequenceRecords(lastEpoch), (message, isRestored) -> {
+        LongConsumer watchRequest = requestId -> watcher.watchRequest(requestId, consequences.getEndOffset());
+        consequences.visitAll(epoch, createConsequenceRecords(lastEpoch), watchRequest, (message, isRestored) -> {
             if (!isRestored) {
                 watcher.watchRow(message.deriveRowId(), consequences.getEndOffset());
             }

@@ -22,6 +22,7 @@ public interface Invariant {
             new ReplayInvariant(),
             new CauseInvariant(),
             new BookingInvariant(),
+            new MissingConsequenceInvariant(),
             new ChangeFeedInvariant(),
             new ContainmentInvariant());
 
