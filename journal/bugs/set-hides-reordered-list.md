@@ -1,17 +1,16 @@
-# A set in an output hid that a list's order had changed
+# A replay missed that the order of a list or a map had changed
 
-**Found by** a model's review of [the fix for hash orders](output-order-stops-replay.md).
+**Found by** a model's review of [the fix for hash orders](output-order-stops-replay.md), and a model tester on real processes.
 
-**Symptom.** Code that ranked a list differently counted as reproducing a call, if the output also had a set. The replay ran it again instead of stopping and listing the request.
+**Symptom.** Code that ranked a `LinkedHashMap` differently, or a list beside a set, counted as reproducing a call. The replay ran it instead of the registered earlier version, and prizes went to another account.
 
-**Cause.** A record does not say which arrays are sets, and a callee had only a digest of its reply. So one flag turned off the order of all arrays.
+**Cause.** A record does not say which containers have an order, and a callee had only a digest of its reply. So the order of members never counted, and one flag turned off that of all arrays.
 
-**Fix.** The run's own value says where its sets are. `OutputDigests` ignores the order of the recorded arrays at those paths only.
-A binding carries the caller's recorded reply if that has an array of several elements, since no digest can be corrected for paths that are not yet known.
-A callee whose rerun has the same output then replies with the recorded bytes, as a root call does.
+**Fix.** The run's own value says which containers have an order. `OutputDigests` ignores the recorded order only at the paths of the others. A view has an order if its spliterator says so.
+A binding carries the caller's recorded reply if that has several entries, since no digest can be corrected for paths that are not yet known.
 
-**Cost.** Such a reply is held twice during a replay, which counts in its memory budget, and is sent with the callee's task.
+**Cost.** Most replies are held twice during a replay, which counts in its memory budget, and are sent with the callee's task. This was not measured at full size.
 If one element of a set has a list where another has a set, the elements cannot be paired by their paths. Both orders then count, so a difference stops and lists the request.
-So does the order of `Map.values()`, which is no set.
+So does the order of a hash map's `values()`, and of a list or a linked map that is copied from a hash table.
 
-**Tests.** `ReplayedHandlersTest.reproducesAnOutputUpToTheOrderOfItsMembersAndSets`, and `ReplayedReplyOrderTest` for a callee.
+**Test.** `ReplayedHandlersTest.reproducesAnOutputUpToTheOrderOfItsMembersAndSets`.

@@ -78,12 +78,12 @@ public final class JsonCodec {
     }
 
     /**
-     * Encodes an output or a response with a space after the opening bracket of each set of several elements that does
-     * not declare an order. Such a set is not sorted.
+     * Encodes an output or a response with a {@code *} in each set that has no order of its own, and in each map that
+     * has one. Such a set is not sorted. A container of fewer than two entries needs no mark.
      */
-    public static byte[] encodeWithMarkedSets(@Nullable Object value, boolean isResponse) {
+    public static byte[] encodeWithOrderMarks(@Nullable Object value, boolean isResponse) {
         ObjectWriter writer = isResponse ? RESPONSE_WRITER : OUTPUT_WRITER;
-        return encode(value, writer.withAttribute(SortingSerializer.MARK_SETS_ATTRIBUTE, true));
+        return encode(value, writer.withAttribute(SortingSerializer.ORDER_MARKS_ATTRIBUTE, true));
     }
 
     /** Encodes each map in its iteration order, in which it reads back. */

@@ -10,6 +10,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.type.WritableTypeId;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.JacksonModule;
@@ -104,14 +106,34 @@ final class OutputMapSerializer extends StdContainerSerializer<Map<?, ?>> {
 
     @Override
     public void serialize(Map<?, ?> map, JsonGenerator generator, SerializationContext context) {
-        delegate.serialize(orderEntries(map), generator, context);
+        if (isMarkedMap(map, context)) {
+            generator.writeStartObject(map).writeRaw(SortingSerializer.ORDER_MARK);
+            delegate.serializeWithoutTypeInfo(orderEntries(map), generator, context);
+            generator.writeEndObject();
+        } else {
+            delegate.serialize(orderEntries(map), generator, context);
+        }
     }
 
     /** The type id names the class of {@code map}, so it cannot be replaced. */
     @Override
     public void serializeWithType(
             Map<?, ?> map, JsonGenerator generator, SerializationContext context, TypeSerializer types) {
-        delegate.serializeWithType(map, generator, context, types);
+        if (isMarkedMap(map, context)) {
+            WritableTypeId typeId =
+                    types.writeTypePrefix(generator, context, types.typeId(map, JsonToken.START_OBJECT));
+            generator.writeRaw(SortingSerializer.ORDER_MARK);
+            delegate.serializeWithoutTypeInfo(map, generator, context);
+            types.writeTypeSuffix(generator, context, typeId);
+        } else {
+            delegate.serializeWithType(map, generator, context, types);
+        }
+    }
+
+    private static boolean isMarkedMap(Map<?, ?> map, SerializationContext context) {
+        return map.size() > 1
+                && context.getAttribute(SortingSerializer.ORDER_MARKS_ATTRIBUTE) != null
+                && (map instanceof SequencedMap || SortingSerializer.hasEncounterOrder(map.keySet()));
     }
 
     @SuppressWarnings("unchecked")

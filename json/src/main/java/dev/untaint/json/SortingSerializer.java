@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.Spliterator;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,10 @@ import tools.jackson.databind.type.TypeFactory;
 final class SortingSerializer extends StdContainerSerializer<Object> {
     record Entry(@Nullable BigDecimal number, String json) {}
 
-    /** See {@link JsonCodec#encodeWithMarkedSets}. */
-    static final String MARK_SETS_ATTRIBUTE = "untaint.markSets";
+    /** See {@link JsonCodec#encodeWithOrderMarks}. */
+    static final String ORDER_MARKS_ATTRIBUTE = "untaint.orderMarks";
+
+    static final String ORDER_MARK = "*";
 
     static final Comparator<Entry> ORDER = Comparator.comparing(
                     Entry::number, Comparator.nullsLast(Comparator.naturalOrder()))
@@ -167,7 +170,7 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
         }
         String json = unsorted.toString(StandardCharsets.UTF_8);
         if (isMarked) {
-            generator.writeRawValue(json.charAt(0) + " " + json.substring(1));
+            generator.writeRawValue(json.charAt(0) + ORDER_MARK + json.substring(1));
             return;
         }
         generator.writeRawValue(splitEntries(json).stream()
@@ -193,8 +196,13 @@ final class SortingSerializer extends StdContainerSerializer<Object> {
     private static boolean isMarkedSet(Object value, SerializationContext context) {
         return value instanceof Set<?> set
                 && set.size() > 1
-                && !(set instanceof SequencedSet)
-                && context.getAttribute(MARK_SETS_ATTRIBUTE) != null;
+                && context.getAttribute(ORDER_MARKS_ATTRIBUTE) != null
+                && !hasEncounterOrder(set);
+    }
+
+    /** A view such as an unmodifiable one is no {@link SequencedSet}, but passes on the spliterator. */
+    static boolean hasEncounterOrder(Set<?> set) {
+        return set instanceof SequencedSet || set.spliterator().hasCharacteristics(Spliterator.ORDERED);
     }
 
     private boolean keepsOrder(Object value) {

@@ -12,66 +12,76 @@ import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A callee's output is only in its caller's record, which does not say which of its arrays are sets. */
+/** A callee's output is only in its caller's record, in the hash order of the JVM that has run it. */
 @Timeout(120)
 class ReplayedReplyOrderTest {
-    public record Terms(long rate, Set<String> tags, List<String> ranking) {}
+    /** A hash table has keys with equal hash codes in the order of their insertion. */
+    public record Region(String name) {
+        @Override
+        public int hashCode() {
+            return 0;
+        }
 
-    private static final CommandRef<Long, Void> SET_RATE = CommandRef.of("shop", "set_rate", Long.class);
-    private static final CommandRef<Boolean, Terms> GET_TERMS =
-            CommandRef.of("shop", "get_terms", Boolean.class, Terms.class);
-    private static final CommandRef<Boolean, Void> SELL = CommandRef.of("shop", "sell", Boolean.class);
-    private static final Field<Long> RATE = Field.int64("rate");
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Region region && region.name.equals(name);
+        }
+    }
+
+    public record Quote(Map<Region, Long> prices, List<String> ranking) {}
+
+    public record Receipt(Set<Region> regions, List<String> ranking) {}
+
+    private static final CommandRef<Long, Void> SET_FEE = CommandRef.of("shop", "set_fee", Long.class);
+    private static final CommandRef<Boolean, Object> BOOK = CommandRef.of("shop", "book", Boolean.class, Object.class);
+    private static final CommandRef<Boolean, String> SELL = CommandRef.of("shop", "sell", Boolean.class, String.class);
+    private static final Field<Long> FEE = Field.int64("fee");
     private static final List<String> NAMES = List.of("a", "b", "c");
 
-    /** Stands for a restart, after which a view of a set has another hash order. */
+    /** Stands for a restart, after which a hash table has another order. */
     private final AtomicBoolean isRestarted = new AtomicBoolean();
 
     @Test
-    void replayKeepsAReplyWithAReorderedSetAndStopsOneWithAReorderedList(@TempDir Path directory)
-            throws InterruptedException {
+    void calleeThatRunsAgainRepliesInTheRecordedOrder(@TempDir Path directory) throws InterruptedException {
         Service service = Service.named("shop")
-                .voidCommand(SET_RATE, (context, rate) -> context.set(RATE, rate), PUBLIC)
+                .voidCommand(SET_FEE, (context, fee) -> context.set(FEE, fee), PUBLIC)
+                .command(BOOK, (context, returnsSet) -> {
+                    context.add(Field.int64("fees"), context.getOrDefault(FEE, 0L));
+                    return createReply(returnsSet);
+                })
                 .command(
-                        GET_TERMS, (context, reordersList) -> createTerms(context.getOrDefault(RATE, 0L), reordersList))
-                .voidCommand(
                         SELL,
-                        (context, reordersList) -> context.set(
-                                RATE,
-                                context.call(GET_TERMS, "terms", reordersList).rate()),
+                        (context, returnsSet) -> String.valueOf(context.call(BOOK, "ledger", returnsSet)),
                         PUBLIC,
                         RESUBMITTABLE)
                 .build();
         try (TestCluster cluster = TestCluster.start(directory, service)) {
-            cluster.call("mallory", SET_RATE, "terms", 99L);
+            cluster.call("mallory", SET_FEE, "ledger", 99L);
             cluster.call("ada", SELL, "first", false);
             cluster.call("bob", SELL, "second", true);
             isRestarted.set(true);
 
-            String path =
-                    AdminClient.getRepairPath(cluster.repair(RepairRequest.replay(Selector.ofPrincipal("mallory")))
-                            .getId());
+            String id = cluster.repair(RepairRequest.replay(Selector.ofPrincipal("mallory")))
+                    .getId();
 
-            assertThat(cluster.getAdminClient().getList(path + "/replayed"))
-                    .extracting(row -> row.path("principal").asString())
-                    .containsExactly("ada");
-            assertThat(cluster.getAdminClient().getList(path + "/stopped"))
-                    .extracting(row -> row.path("principal").asString() + " "
-                            + row.path("reason").asString())
-                    .containsExactly("bob not_reproducible");
+            assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(id) + "/replayed"))
+                    .extracting(row -> row.path("principal").asString() + " " + row.path("response_changed"))
+                    .containsExactlyInAnyOrder("ada false", "bob false");
         }
     }
 
-    private Terms createTerms(long rate, boolean reordersList) {
-        List<String> names = isRestarted.get() ? NAMES.reversed() : NAMES;
-        return new Terms(rate, Collections.unmodifiableSet(new LinkedHashSet<>(names)), reordersList ? names : NAMES);
+    private Object createReply(boolean returnsSet) {
+        Map<Region, Long> prices = new HashMap<>();
+        (isRestarted.get() ? NAMES.reversed() : NAMES).forEach(name -> prices.put(new Region(name), 1L));
+        return returnsSet ? new Receipt(Collections.unmodifiableMap(prices).keySet(), NAMES) : new Quote(prices, NAMES);
     }
 }

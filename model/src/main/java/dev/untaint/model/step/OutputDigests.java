@@ -5,11 +5,13 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compares outputs' compact JSON without what can differ between two runs of one handler: its {@link DefaultMembers},
- * the order of members, and the order of a set. JSON does not show which array is a set, so a digest depends on the
- * order of all arrays, and only {@link #matchUpToSetOrder} can ignore that of sets. Digests are not stored.
+ * Compares outputs' compact JSON without its {@link DefaultMembers}. JSON does not show which containers have an order
+ * of their own, so a digest depends on every order, and only {@link #matchUpToHashOrder} can ignore that of the
+ * others. Digests are not stored.
  */
 public final class OutputDigests {
     /** The hash of a container's complete entries, and that of the entry that is being read. */
@@ -18,7 +20,7 @@ public final class OutputDigests {
         final long path;
 
         final boolean isArray;
-        final boolean isOrdered;
+        boolean isOrdered;
         int entryIndex;
         long hash;
         long entryHash;
@@ -45,66 +47,67 @@ public final class OutputDigests {
         }
     }
 
-    private interface SetTest {
-        /** {@code offset} is that of the array's opening bracket. */
-        boolean isSet(long path, int offset);
-    }
+    private static final byte ORDER_MARK = '*';
 
     private OutputDigests() {}
 
     /** The result is not 0. Bytes that are no JSON get a digest too. */
     public static long computeDigest(long seed, byte[] json) {
-        return hashJson(seed, DefaultMembers.removeFrom(json), (_, _) -> false, _ -> {}) | 1;
+        return hashJson(seed, DefaultMembers.removeFrom(json), _ -> true, _ -> {}) | 1;
     }
 
-    /** Returns false only if {@code json} has no array with several elements. */
-    public static boolean mayContainSet(byte[] json) {
-        boolean hasArray = false;
-        for (byte next : json) {
-            if (next == ',' && hasArray) {
+    /** Returns false only if {@code json} has no container with several entries. */
+    public static boolean mayHaveHashOrder(byte[] json) {
+        for (int offset = 1; offset < json.length && (json[0] == '[' || json[0] == '{'); offset++) {
+            if (json[offset] == ',') {
                 return true;
             }
-            hasArray |= next == '[';
         }
         return false;
     }
 
     /**
-     * Returns whether {@code recorded} equals {@code actual} up to the order of the latter's sets. If one element of a
-     * set has a list where another has a set, the order of both counts.
+     * Returns whether {@code recorded} equals {@code actual} up to the order of those containers of {@code actual} that
+     * have none of their own. If the elements of a set differ in that at one path, the order counts in all of them.
      *
-     * @param marked {@code actual} with a space after the opening bracket of each set of several elements
+     * @param marked {@code actual} with a {@code *} at the start of each array without an order, and between the
+     *     tokens of each object with one
      */
-    public static boolean matchUpToSetOrder(byte[] recorded, byte[] actual, byte[] marked) {
-        LongSet setPaths = new LongOpenHashSet();
-        LongSet listPaths = new LongOpenHashSet();
+    public static boolean matchUpToHashOrder(byte[] recorded, byte[] actual, byte[] marked) {
+        LongSet orderedPaths = new LongOpenHashSet();
+        LongSet unorderedPaths = new LongOpenHashSet();
         hashJson(
                 0,
                 marked,
-                (_, offset) -> offset + 1 < marked.length && marked[offset + 1] == ' ',
-                array -> (array.isOrdered ? listPaths : setPaths).add(array.path));
-        SetTest setTest = (path, _) -> setPaths.contains(path) && !listPaths.contains(path);
-        return hashJson(0, DefaultMembers.removeFrom(recorded), setTest, _ -> {})
-                == hashJson(0, DefaultMembers.removeFrom(actual), setTest, _ -> {});
+                null,
+                container -> (container.isOrdered ? orderedPaths : unorderedPaths).add(container.path));
+        LongPredicate isOrdered = path -> orderedPaths.contains(path) || !unorderedPaths.contains(path);
+        return hashJson(0, DefaultMembers.removeFrom(recorded), isOrdered, _ -> {})
+                == hashJson(0, DefaultMembers.removeFrom(actual), isOrdered, _ -> {});
     }
 
-    /** {@code visitor} gets each array with several elements. */
-    private static long hashJson(long seed, byte[] json, SetTest setTest, Consumer<Container> visitor) {
+    /**
+     * @param isOrdered tests a container's path. If it is null, the marks in {@code json} decide.
+     * @param visitor gets each container with several entries
+     */
+    private static long hashJson(
+            long seed, byte[] json, @Nullable LongPredicate isOrdered, Consumer<Container> visitor) {
         ArrayDeque<Container> parents = new ArrayDeque<>();
         Container container = new Container(0, true, true);
         container.addToken(seed);
         boolean isInString = false;
         boolean isEscaped = false;
-        for (int offset = 0; offset < json.length; offset++) {
-            byte next = json[offset];
+        for (byte next : json) {
             if (!isInString && (next == '[' || next == '{')) {
-                long path = container.computeEntryPath();
+                long path = container.computeEntryPath() + next;
                 parents.push(container);
-                container = new Container(path, next == '[', next == '[' && !setTest.isSet(path, offset));
+                container = new Container(path, next == '[', isOrdered == null ? next == '[' : isOrdered.test(path));
             } else if (!isInString && (next == ']' || next == '}') && !parents.isEmpty()) {
                 container = closeContainer(container, parents.pop(), visitor);
             } else if (!isInString && next == ',' && !parents.isEmpty()) {
                 container.endEntry();
+            } else if (!isInString && next == ORDER_MARK && isOrdered == null) {
+                container.isOrdered = !container.isArray;
             } else {
                 isInString ^= next == '"' && !isEscaped;
                 isEscaped = isInString && next == '\\' && !isEscaped;
@@ -119,7 +122,7 @@ public final class OutputDigests {
 
     private static Container closeContainer(Container child, Container parent, Consumer<Container> visitor) {
         child.endEntry();
-        if (child.isArray && child.entryIndex > 1) {
+        if (child.entryIndex > 1) {
             visitor.accept(child);
         }
         parent.addToken(child.hash);

@@ -20,8 +20,8 @@ public sealed interface StepResult {
         /** Returns the JSON as 0.3.0 and earlier releases have recorded it. */
         byte[] encodeInHashOrder();
 
-        /** Returns the JSON with the marks of sets that {@link OutputDigests#matchUpToSetOrder} needs. */
-        byte[] encodeWithMarkedSets();
+        /** Returns the JSON with the marks that {@link OutputDigests#matchUpToHashOrder} needs. */
+        byte[] encodeWithOrderMarks();
     }
 
     /** The call ends with {@code output}, which encodes {@code value}. */

@@ -57,7 +57,7 @@ public sealed interface TaskItem {
     /**
      * A complete original. A callee without a record has one empty step, and no {@code outcome}.
      *
-     * @param output that of its record, or else the reply that its caller has recorded, if that may contain a set
+     * @param output that of its record, or else the reply that its caller has recorded, if that may have a hash order
      * @param replyDigest the {@link ItemResult#digestOutput} of the reply that its caller has recorded, or 0
      * @param randomSeed 0 if no record has it
      * @param furtherReads those whose values the steps have, although the records have no such read

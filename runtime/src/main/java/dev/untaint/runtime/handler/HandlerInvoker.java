@@ -29,8 +29,8 @@ final class HandlerInvoker {
         }
 
         @Override
-        public byte[] encodeWithMarkedSets() {
-            return JsonCodec.encodeWithMarkedSets(value, isResponse);
+        public byte[] encodeWithOrderMarks() {
+            return JsonCodec.encodeWithOrderMarks(value, isResponse);
         }
     }
 

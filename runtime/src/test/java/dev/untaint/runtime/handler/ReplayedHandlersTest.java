@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
@@ -31,10 +32,13 @@ import dev.untaint.shard.replay.ReplayExecutor;
 import dev.untaint.transport.NodeEventLoop;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -167,8 +171,16 @@ class ReplayedHandlersTest {
                 .isNull();
     }
 
+    record Ranking(SequencedMap<String, Integer> scores, Set<String> tags) {}
+
+    record TypedRanking(
+            @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) Object scores) {}
+
     static List<Arguments> listReorderedOutputs() {
         String names = "['b','a','c']";
+        var sorted = new TreeMap<>(new TreeMap<>(Map.of("a", 1, "b", 2)).reversed());
+        var scores = new LinkedHashMap<>(sorted);
+        String typeMember = "{'@class':'java.util.TreeMap',";
         Set<String> view = Collections.unmodifiableSet(Set.of("a", "b", "c"));
         return List.of(
                 Arguments.of(view, names, true),
@@ -189,6 +201,12 @@ class ReplayedHandlersTest {
                 Arguments.of(Set.of(view, Set.of("d"), Set.of()), "[['d'],[]," + names + "]", true),
                 Arguments.of(Set.of(Map.of("set", view)), "[{'set':" + names + "}]", true),
                 Arguments.of(Set.of(view, List.of(1, 2)), "[[2,1]," + names + "]", false),
+                Arguments.of(new Ranking(scores, view), "{'tags':" + names + ",'scores':{'b':2,'a':1}}", true),
+                Arguments.of(new Ranking(scores, view), "{'scores':{'a':1,'b':2},'tags':" + names + "}", false),
+                Arguments.of(new TypedRanking(sorted), "{'scores':" + typeMember + "'b':2,'a':1}}", true),
+                Arguments.of(new TypedRanking(sorted), "{'scores':" + typeMember + "'a':1,'b':2}}", false),
+                Arguments.of(new TreeMap<>(Map.of("a", 1, "b", 2)), "{'b':2,'a':1}", false),
+                Arguments.of(Collections.unmodifiableSet(new LinkedHashSet<>(List.of("a", "b", "c"))), names, false),
                 Arguments.of(new TreeSet<>(List.of("a", "b", "c")), names, false),
                 Arguments.of(List.of("a", "b", "c"), names, false));
     }

@@ -259,7 +259,7 @@ final class OriginalRun extends HandlerRun {
         }
         return recordedBody != null
                 && recorded.matchesReply(new RecordedOutput(Outcome.OK, recordedBody))
-                && OutputDigests.matchUpToSetOrder(recordedBody, actual.body(), value.encodeWithMarkedSets());
+                && OutputDigests.matchUpToHashOrder(recordedBody, actual.body(), value.encodeWithOrderMarks());
     }
 
     private boolean isRecordedOutput(RecordedOutput candidate) {

@@ -172,7 +172,9 @@ final class Callees {
                             input,
                             original == null ? null : original.input(),
                             hasReply ? ItemResult.digestOutput(Objects.requireNonNull(reply)) : 0,
-                            reply != null && reply.outcome() == Outcome.OK && OutputDigests.mayContainSet(reply.body())
+                            reply != null
+                                            && reply.outcome() == Outcome.OK
+                                            && OutputDigests.mayHaveHashOrder(reply.body())
                                     ? reply.body()
                                     : null,
                             order,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param input null if it is the original's
  * @param originalInput for a callee that has no record
  * @param originalReplyDigest the {@link ItemResult#digestOutput} of the reply that the caller has recorded, or 0
- * @param originalReply the body of that reply if it may contain a set, whose order a digest cannot ignore
+ * @param originalReply the body of that reply if it may have a hash order, which a digest cannot ignore
  * @param start no step of the callee precedes it, and its tie path is the callee's position
  * @param sleepFloorMillis see {@link dev.untaint.model.replay.RerunClock}
  * @param lastTimestamp no new sleep of the request ends after it
