@@ -54,7 +54,9 @@ final class OperationResults {
 
     void setWaiting(FieldNode node, boolean isWaiting) {
         if (!isWaiting) {
-            waiting.remove(node);
+            if (waiting.remove(node)) {
+                checkLaterScans(node);
+            }
         } else if (waiting.add(node) && waiting.size() == 1) {
             field.scope.unevaluatedFields.add(field);
         }
@@ -76,8 +78,14 @@ final class OperationResults {
                                         .toList());
             }
             field.markPending(first);
+            checkLaterScans(first);
         }
         return null;
+    }
+
+    /** A scan passes while a value is uncertain, and the result for {@code node} may be from another node's item. */
+    private void checkLaterScans(FieldNode node) {
+        field.key.onValuesChanged(node);
     }
 
     private static TaskItem.EvaluateWrites createItem(FieldNode first, Value value, int firstWriteIndex) {
