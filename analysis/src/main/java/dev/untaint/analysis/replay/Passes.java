@@ -185,7 +185,9 @@ final class Passes {
 
     private boolean endsProvisionalStop(LoadedRecord record, Removal join) {
         StreamRecord.Step step = record.getStep();
-        return Objects.requireNonNull(join.stopReason()).isProvisional()
+        StopReason reason = Objects.requireNonNull(join.stopReason());
+        // A callee whose records are beyond the end offset looks like one that had no op and used no seed.
+        return (reason.isProvisional() || reason.concernsCode())
                 && step.details().callOutcome() != null
                 && (step.callPath().isEmpty()
                         || !requests.hasObstacle(step.request().id(), StopReason.STILL_RUNNING));

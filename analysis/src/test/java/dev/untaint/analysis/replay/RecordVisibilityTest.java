@@ -13,10 +13,14 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replays of histories in which a record is hidden, or is superseded by a later one. */
 class RecordVisibilityTest extends ReplayEngineTestBase {
@@ -87,6 +91,41 @@ class RecordVisibilityTest extends ReplayEngineTestBase {
         repair.commit();
 
         assertFalse(repair.isMember(id), "the repeated step has read the seller's rate");
+    }
+
+    /** The callee's group ends its window before the record, and the caller's group ends its own after the reply. */
+    @ParameterizedTest
+    @CsvSource({"true, SEED_MISSING", "false, NOT_REPRODUCIBLE"})
+    void lateRecordOfACalleeRefutesThatItsCodeIsUnreproducible(boolean usesRandom, StopReason reason) {
+        define("quote", step -> {
+            if (usesRandom) {
+                step.markRandomUse();
+            } else {
+                step.get("fee");
+            }
+            return DONE;
+        });
+        define(
+                "pay",
+                step -> {
+                    addRate(step);
+                    return call("s1", "k", "quote");
+                },
+                _ -> DONE);
+        List<StreamRecord.Step> lateRecords = new ArrayList<>();
+        cluster.recordFilter = step -> step.handler().equals("quote") && lateRecords.add(step) ? null : step;
+        long id = run("ada", "pay");
+        cluster.code.version = usesRandom ? cluster.code.version : "v2";
+        cluster.nowMillis += 5_000;
+        TestRepair repair = createRepair(cluster, RepairKind.REPLAY);
+        repair.runRound(cluster.getKnownOrder());
+        assertStopped(reason, id, repair);
+
+        lateRecords.forEach(step -> cluster.append(cluster.getOwner("s1", "k"), step));
+        repair.commit();
+
+        assertFalse(repair.isMember(id));
+        assertEquals(new Value.Int(80), getValue("balance"));
     }
 
     private static StreamRecord.Step convertToKeyedStep(
