@@ -58,7 +58,7 @@ final class CallReplay implements ItemRun {
         lookup = HandlerLookup.findHandler(context, call);
         versions = context.listVersions(call.handler());
         versions.sort(Comparator.comparing(version -> !version.equals(lookup.code())));
-        if (call.original() == null && ((lookup.code() == null && lookup.isExact()) || mayHaveBeenRetired())) {
+        if (call.original() == null && (lookup.code() == null || mayHaveBeenRetired())) {
             versions.clear(); // The handler had been removed by then, or may have been.
         }
         refusal = findRecordedRefusal(call);

@@ -140,6 +140,20 @@ class ReplayVersionTest {
         assertResult(scenario.runRepair(RepairKind.RESUBMIT, repairId), 5 + 100 + 1);
     }
 
+    /** The version of the call's time may have changed or removed the handler, and no record can show that. */
+    @Test
+    void newCallDoesNotRunWithAHandlerFromBeforeItsMissingVersion() {
+        deployVersion(10, 0);
+        scenario.runCommand(FORGER, A, set(0));
+        scenario.runCommand(USER, A, new Instruction.AtLeast(FIELD, 1, true), add(100), CALL_PRICING, ADD_REPLY);
+        deployVersion(null, 0);
+
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        deployVersion(0, 0, 1, 2);
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(5));
+        assertResult(scenario.runRepair(RepairKind.RESUBMIT, repairId), 5 + 100 + 11);
+    }
+
     /** The call adds 1 on {@code B}, and its caller adds the reply, or 7 for a failure. */
     @ParameterizedTest
     @CsvSource({"false, false, 6, 1", "true, false, 12, ", "true, true, 12, "})
