@@ -4,6 +4,7 @@ import static dev.untaint.oracle.replay.EffectPairing.Status.UNCHANGED;
 import static dev.untaint.oracle.replay.EffectPairing.Status.UNPAIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.repair.RepairKind;
@@ -63,6 +64,44 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
 
         assertThat(findStopReason(childId)).isEqualTo(StopReason.NOT_RESUBMITTABLE);
         assertThat(findValue("k", "s")).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fixed", "callPinned"})
+    void stoppedChildThatOnlyAnEarlierPassSendsIsNoMember(String handler) {
+        repairs.pins.add(new Pin(SERVICE, "pinned"));
+        define("fixed", (step, _) -> setNumber(step, "s", 1));
+        define("callPinned", (_, _) -> call("other", "set", "pinned=1"), (_, _) -> DONE);
+        define("add", (step, locals) -> {
+            step.add("n", Long.parseLong(locals.input));
+            return DONE;
+        });
+        define(
+                "addAndFail",
+                (step, _) -> {
+                    step.add("n", 1);
+                    return SLEEP;
+                },
+                (step, _) -> new StepResult.Fail(Outcome.HANDLER_FAILED, "rate " + getNumber(step, "rate")));
+        define("sendIfPositive", (step, _) -> step.atLeast("n", 1) ? send(step, "k", handler, "", 0) : DONE);
+        forgeField("rate", 80, 99);
+        forge("k", "add", "-1");
+        long failedId = run("k", "addAndFail", "");
+        long secondForgeryId = finish(start("eve", "k", "add", "-5"));
+        run("k", "add", "5");
+        run("k", "sendIfPositive", "");
+
+        // The first pass has n = 1, and the second one lacks the failed request.
+        assertThat(replay().stopCauses()).containsOnlyKeys(failedId);
+        assertThat(getLastRepair().getCounts().replay().stoppedRequests()).isEqualTo(1);
+        repairs.commit(createRepair(RepairKind.RESUBMIT, 1, Selector.NONE));
+        assertThat(getLastRepair().getCounts().replay().stoppedRequests()).isEqualTo(1);
+
+        // The repair whose corrected history sends the child reports its stop.
+        var selector = new Selector(null, 0, cluster.nowMillis, new long[] {secondForgeryId}, null);
+        assertThat(repairs.commit(createRepair(RepairKind.REPLAY, 0, selector)).stopCauses())
+                .hasSize(1);
+        assertThat(getLastRepair().getCounts().replay().stoppedRequests()).isEqualTo(1);
     }
 
     @ParameterizedTest

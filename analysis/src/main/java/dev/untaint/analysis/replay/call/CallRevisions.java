@@ -137,12 +137,13 @@ final class CallRevisions {
      */
     private boolean isNewChild(CallData data) {
         EngineMessage.Sent sent = data.links.announced;
-        Removal join = scope.requests.findJoin(data.call.requestId);
+        Removal removal = scope.requests.findRemoval(data.call.requestId);
         return data.isChildRoot()
                 && data.original.records.isEmpty()
                 && (data.revision != null
                         ? data.revision.isNewChildRoot()
-                        : sent != null && (sent.isNew() || sent.isSelected() || (join != null && join.pass() > 0)));
+                        : sent != null
+                                && (sent.isNew() || sent.isSelected() || (removal != null && removal.pass() > 0)));
     }
 
     private static boolean hasChangedStatus(CallData root) {

@@ -149,7 +149,7 @@ public final class RequestTable {
     /** Returns null unless the request is a member of this repair. */
     public @Nullable Removal findRemoval(long requestId) {
         Status status = statuses.get(requestId);
-        if (status == null) {
+        if (status == null || isSentOnlyByEarlierPass(requestId, status)) {
             return null;
         } else if (status.join != null) {
             return status.join.cause() == MemberBatch.STOPPED && hasObstacle(requestId, StopReason.STILL_RUNNING)
@@ -166,6 +166,20 @@ public final class RequestTable {
             return null;
         }
         return new Removal(context.replays ? MemberBatch.UNSENT : status.sent.senderId(), null, 0);
+    }
+
+    /**
+     * Returns whether a pass has stopped a new child that is sent neither before this repair nor in the running pass.
+     * Its join stays for further passes. As a member it would count as lost, and a later repair that sends it would
+     * omit it without a report.
+     */
+    private boolean isSentOnlyByEarlierPass(long requestId, Status status) {
+        return status.join != null
+                && status.join.cause() == MemberBatch.STOPPED
+                && status.sent != null
+                && status.sent.status() == ChildStatus.UNSENT
+                && Ids.isDerived(requestId)
+                && (!status.sent.existed() || context.earlier.findCause(requestId) == MemberBatch.UNSENT);
     }
 
     /** Returns whether a selector removes the child although its sender is kept, unless that was so before. */
