@@ -25,10 +25,11 @@ final class ExecutorClient {
     private static final long MAX_SENT_BYTES = 8 << 20;
     private static final long POLL_MILLIS = 200;
 
-    /** A task that this many owners of its shard in turn have lacked has probably ended the processes before them. */
+    /** A task that has outlasted this many owners of its shard in turn has probably ended their processes. */
     private static final int MAX_LOSS_COUNT = 3;
 
-    private record SentTask(ExecutorPayload task, long sentMillis) {}
+    /** {@code ownerId} is the process that had the stream of its shard when it was sent. */
+    private record SentTask(ExecutorPayload task, long sentMillis, long ownerId) {}
 
     /** The tasks of one shard. The engine bounds their number. */
     private static final class Queue {
@@ -45,7 +46,7 @@ final class ExecutorClient {
     private final Map<Integer, Queue> queues = new TreeMap<>();
     private final Set<CodeStop> codeStops = new LinkedHashSet<>();
 
-    /** The instances of its shard that have lacked each unfinished task. */
+    /** The instances of its shard that have lacked each unfinished task, after it was sent to another owner. */
     private final Map<Long, Set<Long>> lossesByTask = new HashMap<>();
 
     private List<ExecutorPayload> results = new ArrayList<>();
@@ -96,7 +97,10 @@ final class ExecutorClient {
             if (queue != null && missing != null) {
                 queue.sentBytes -= missing.task.content().length;
                 Set<Long> instanceIds = lossesByTask.computeIfAbsent(taskId, _ -> new HashSet<>());
-                instanceIds.add(report.instanceId());
+                // If its receiver still owns the shard, a message was lost, or the task was dropped at the limit.
+                if (missing.ownerId != getOwnerId(shardId)) {
+                    instanceIds.add(report.instanceId());
+                }
                 if (instanceIds.size() >= MAX_LOSS_COUNT) {
                     return term.state
                                     .getLayout()
@@ -136,10 +140,14 @@ final class ExecutorClient {
         });
     }
 
+    private long getOwnerId(int shardId) {
+        return term.state.getStream(shardId).processId();
+    }
+
     private void sendTasks(int shardId, Queue queue, long nowMillis) {
         while (!queue.unsent.isEmpty() && queue.sent.size() < MAX_SENT_TASKS && queue.sentBytes < MAX_SENT_BYTES) {
             ExecutorPayload task = queue.unsent.removeFirst();
-            queue.sent.put(task.taskId(), new SentTask(task, nowMillis));
+            queue.sent.put(task.taskId(), new SentTask(task, nowMillis, getOwnerId(shardId)));
             queue.sentBytes += task.content().length;
             term.node.send(shardId, new StreamMessage.RunTask(runId, task.taskId(), task.content()));
         }

@@ -63,6 +63,36 @@ class HeapShortageTest {
                         state -> assertThat(state.reason()).contains("has failed 3 times"));
     }
 
+    @Test
+    void taskThatIsLostInTransitIsNoFailureOfItsShard() {
+        scenario.runCommand(FORGER, A, Scenario.set(99));
+        scenario.runCommand(USER, A, Scenario.GET, Scenario.add(1));
+        scenario.runFor(10);
+        var tasks = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.RunTask);
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(
+                        RepairKind.REPLAY,
+                        now -> new Selector(FORGER, 0, now, null, null),
+                        0,
+                        List.of(),
+                        true,
+                        _ -> {});
+        tasks.waitForMessage();
+        scenario.runFor(500);
+        for (int count = 0; count < 2; count++) {
+            scenario.getShard(A).getProcess().crash();
+            scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+            scenario.waitUntilServing(A);
+            scenario.runFor(500);
+        }
+        tasks.discard();
+        scenario.runFor(5_000);
+
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+        scenario.assertPromisesHold();
+    }
+
     private void assertRepairResumes(RepairKind kind) {
         scenario.runCommand(FORGER, A, Scenario.set(99));
         scenario.runCommand(USER, A, new Instruction.Apply(FIELD, ServiceOperation.KEEP_MAXIMUM, 5));
