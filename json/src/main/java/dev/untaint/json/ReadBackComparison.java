@@ -5,6 +5,9 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
@@ -123,8 +126,7 @@ final class ReadBackComparison {
         if (copy instanceof JsonNode || isSameValue(value, copy)) {
             return null;
         } else if (value == null || copy == null) {
-            Object present = value == null ? Objects.requireNonNull(copy) : value;
-            return EMPTY_OPTIONALS.contains(present) ? null : present.getClass().getSimpleName();
+            return Objects.requireNonNullElse(value, copy).getClass().getSimpleName();
         }
         Class<?> type = value.getClass();
         if (type != copy.getClass() && (value instanceof PriorityQueue || value instanceof PriorityBlockingQueue)) {
@@ -166,7 +168,7 @@ final class ReadBackComparison {
         return null;
     }
 
-    /** Requires unequal objects of one class. A JDK class without {@code equals} may have no state to compare. */
+    /** Requires unequal objects of one class. They differ unless their state is known to be the same. */
     private static boolean isSameScalar(Object value, Object copy) {
         if (value instanceof BigDecimal number) {
             return number.compareTo((BigDecimal) copy) == 0;
@@ -175,10 +177,34 @@ final class ReadBackComparison {
         }
         try {
             return !value.getClass().isArray()
-                    && value.getClass().getMethod("equals", Object.class).getDeclaringClass() == Object.class;
+                    && value.getClass().getMethod("equals", Object.class).getDeclaringClass() == Object.class
+                    && (!hasInstanceFields(value.getClass()) || hasSameSerializedForm(value, copy));
         } catch (NoSuchMethodException e) {
             throw new IllegalStateException("every class has the method equals", e);
         }
+    }
+
+    private static boolean hasInstanceFields(Class<?> type) {
+        return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                .flatMap(declaringClass -> Stream.of(declaringClass.getDeclaredFields()))
+                .anyMatch(field -> !Modifier.isStatic(field.getModifiers()));
+    }
+
+    /** The JDK's fields are inaccessible, and its accessors can omit some, such as the initial flags of a pattern. */
+    private static boolean hasSameSerializedForm(Object value, Object copy) {
+        try {
+            return Arrays.equals(serializeObject(value), serializeObject(copy));
+        } catch (IOException _) {
+            return false; // It is not serializable.
+        }
+    }
+
+    private static byte[] serializeObject(Object value) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var output = new ObjectOutputStream(bytes)) {
+            output.writeObject(value);
+        }
+        return bytes.toByteArray();
     }
 
     private static boolean isEmpty(@Nullable Object value) {
@@ -187,7 +213,7 @@ final class ReadBackComparison {
             case String text -> text.isEmpty();
             case Collection<?> collection -> collection.isEmpty();
             case Map<?, ?> map -> map.isEmpty();
-            default -> value.getClass().isArray() && Array.getLength(value) == 0;
+            default -> value.getClass().isArray() ? Array.getLength(value) == 0 : EMPTY_OPTIONALS.contains(value);
         };
     }
 

@@ -1,0 +1,106 @@
+package dev.untaint.json;
+
+import static dev.untaint.json.StoredJsonTest.encodeSentValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.StringWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The JDK's classes without {@code equals}, and those for which Jackson reads null as an object. */
+class JdkValueTest {
+    record Filter(Pattern blocked) {}
+
+    record Filters(Set<Pattern> blocked) {}
+
+    record Draw(Random random) {}
+
+    record Notes(List<Optional<String>> texts) {}
+
+    record Limits(Map<String, OptionalLong> byOwner) {}
+
+    record Slots(List<AtomicReference<String>> owners) {}
+
+    record Note(Optional<String> text) {}
+
+    static final class Guarded {
+        public String owner = "ada";
+        final Object monitor = new Object();
+        final ReentrantLock lock = new ReentrantLock();
+        final Pattern format = Pattern.compile("[a-z]+", Pattern.CASE_INSENSITIVE);
+    }
+
+    @SuppressWarnings("NullOptional")
+    static Stream<Object> createLossyValues() {
+        var writer = new StringWriter();
+        writer.write("text");
+        return Stream.of(
+                Pattern.compile("spam", Pattern.CASE_INSENSITIVE),
+                new Filter(Pattern.compile("spam", Pattern.CASE_INSENSITIVE)),
+                // Its flags() equals that of the copy.
+                new Filter(Pattern.compile("spam(?-i)", Pattern.CASE_INSENSITIVE)),
+                new Filters(Set.of(Pattern.compile("ham"), Pattern.compile("1+1", Pattern.LITERAL))),
+                new Draw(new Random(7)),
+                new SplittableRandom(7),
+                writer,
+                new RuntimeException("refused", new IllegalStateException("closed")),
+                new Note(null),
+                new Notes(Collections.singletonList(null)),
+                new Limits(Collections.singletonMap("ada", null)),
+                new Slots(Collections.singletonList(null)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("createLossyValues")
+    void refusesToStoreOrPassAValueThatWouldChange(Object value) {
+        Class<?> type = value.getClass();
+
+        assertThatThrownBy(() -> new CanonicalJson().encodeVerified(value, type, null))
+                .hasMessageContaining("would not read back");
+        assertThatThrownBy(() -> StoredJson.encodeCallInput(value, type)).hasMessageContaining("would not read back");
+        assertThatThrownBy(() -> encodeSentValue(value, type)).hasMessageContaining("would not read back");
+    }
+
+    @Test
+    void keepsAPatternWithInlineFlags() {
+        var filter = new Filter(Pattern.compile("(?i)spam"));
+
+        assertThat("SPAM").matches(storeAndRead(filter, Filter.class).blocked);
+        assertThat(StoredJson.encodeCallInput(filter, Filter.class)).asString().contains("(?i)spam");
+    }
+
+    @Test
+    void keepsAnEmptyOptional() {
+        var notes = new Notes(List.of(Optional.empty(), Optional.of("text")));
+
+        assertThat(storeAndRead(notes, Notes.class)).isEqualTo(notes);
+        assertThat(storeAndRead(new Note(Optional.empty()), Note.class).text).isEmpty();
+        assertThat(StoredJson.encodeCallInput(notes, Notes.class)).asString().contains("[null,");
+    }
+
+    @Test
+    void passesFieldsThatTheirInitializersRecreate() {
+        assertThat(encodeSentValue(new Guarded(), Guarded.class)).asString().isEqualTo("{\"owner\":\"ada\"}");
+    }
+
+    private static <T> T storeAndRead(T value, Class<T> type) {
+        byte[] json = new CanonicalJson().encodeVerified(value, type, null).json();
+        return type.cast(
+                Objects.requireNonNull(new CanonicalJson().decode(json, type).getValue()));
+    }
+}
