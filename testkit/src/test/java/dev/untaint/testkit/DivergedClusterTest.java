@@ -17,13 +17,17 @@ import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.Ports;
 import dev.untaint.model.id.Ids;
 import dev.untaint.transport.WallClockOverride;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,6 +96,54 @@ class DivergedClusterTest {
             assertThat(paidPeriods)
                     .as("the periods that the original may have paid")
                     .containsOnly(0L);
+        }
+    }
+
+    /** The receiver is down at the backup. The original then ends the attempts, and pays under another id. */
+    @Test
+    @ExpectedFailure(message = "the ids of the payout")
+    void failingEffectOfTheBackupRepeatsNoPayoutThatTheOriginalHasReleased() throws Exception {
+        Set<String> attemptedIds = ConcurrentHashMap.newKeySet();
+        Set<String> paidIds = ConcurrentHashMap.newKeySet();
+        var isReceiverDown = new AtomicBoolean(true);
+        Service payouts = Service.named("jobs")
+                .voidCommand(RUN_JOB, (context, cents) -> context.emit(PAYOUT, cents), HandlerOption.PUBLIC)
+                .effect(PAYOUT, (id, _) -> {
+                    attemptedIds.add(id);
+                    if (isReceiverDown.get()) {
+                        throw new IOException("the receiver is down");
+                    }
+                    paidIds.add(id);
+                })
+                .build();
+        Backups backups = Backups.open(directory.resolve("backup"));
+        try (TestCluster original = TestCluster.start(directory.resolve("original"), payouts)) {
+            original.call("ada", RUN_JOB, "job", 80L);
+            ProcessCluster.waitUntil("the first attempt", () -> !attemptedIds.isEmpty());
+            backups.createBackup(original);
+            String removalId = original.repair(Selector.ofPrincipal("ada")).getId();
+            original.getAdminClient()
+                    .post(
+                            AdminClient.getRepairPath(removalId) + "/worklist/sign-offs",
+                            Map.of("effect_ids", attemptedIds, "executed", false, "note", "not paid"));
+            isReceiverDown.set(false);
+            String revertId = original.repair(RepairRequest.revert(removalId)).getId();
+            original.getAdminClient()
+                    .post(
+                            AdminClient.getRepairPath(revertId) + "/worklist/releases",
+                            Map.of("all", true, "note", "all"));
+            ProcessCluster.waitUntil("the released payout", () -> !paidIds.isEmpty());
+        }
+        try (TestCluster restored = Backups.startCluster(
+                backups.restoreFiles(null, directory.resolve("restored")),
+                new TestCluster.FixedApplication("test", List.of(payouts)))) {
+            AdminClient admin = restored.getAdminClient();
+            admin.post("/v1/release-effects", Map.of());
+            ProcessCluster.waitUntil(
+                    "the backup's effect",
+                    () -> paidIds.size() > 1 || !admin.getList(DUPLICATES_PATH).isEmpty());
+
+            assertThat(paidIds).as("the ids of the payout").hasSize(1);
         }
     }
 

@@ -55,6 +55,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(300)
 class RestoreForkTest {
     private static final String DUPLICATES_PATH = "/v1/duplicate-effects";
+    private static final long HOUR_MILLIS = 3_600_000;
     private static final long DAY_MILLIS = 86_400_000;
 
     @TempDir
@@ -123,6 +124,37 @@ class RestoreForkTest {
                     .isEmpty();
             assertThat(sink.executedIds).containsExactlyInAnyOrder(freshId, executedId);
             assertThat(sink.compensatedIds).isEmpty();
+        }
+    }
+
+    @Test
+    void effectsOfTheBackupWaitSinceTheOriginalMayHaveReleasedThemUnderOtherIds() throws Exception {
+        try (ScriptCluster original = startOriginal()) {
+            original.runCommand("ada", "a", Op.emit("email", HOUR_MILLIS));
+            original.runCommand("bob", "b", Op.emit("email", HOUR_MILLIS));
+            backups.createBackup(original.cluster());
+        }
+        try (var _ = WallClockOverride.setTime(Instant.now().plusMillis(HOUR_MILLIS));
+                ScriptCluster restored = restoreCluster()) {
+            AdminClient admin = restored.cluster().getAdminClient();
+            admin.post("/v1/release-effects", Map.of());
+            String freshId = emitEmail(restored, "carl");
+            ProcessCluster.waitUntil("the release", () -> sink.executedIds.contains(freshId));
+            List<JsonNode> rows = admin.getList(DUPLICATES_PATH);
+            assertThat(rows).extracting(row -> row.path("key").asString()).containsExactly("a", "b");
+
+            String removalId =
+                    restored.cluster().repair(Selector.ofPrincipal("bob")).getId();
+            String revertId =
+                    restored.cluster().repair(RepairRequest.revert(removalId)).getId();
+            JsonNode release = admin.post(
+                    AdminClient.getRepairPath(revertId) + "/worklist/releases", Map.of("all", true, "note", "all"));
+            assertThat(release.path("skipped").asInt()).isOne();
+            assertThat(sink.executedIds).containsExactly(freshId);
+
+            String id = rows.getFirst().path("effect_id").asString();
+            assertThat(resolveDuplicates(admin, "execute", id)).containsExactly(id);
+            ProcessCluster.waitUntil("the effect", () -> sink.executedIds.contains(id));
         }
     }
 
@@ -238,7 +270,7 @@ class RestoreForkTest {
             AdminClient admin = restored.cluster().getAdminClient();
             emitEmail(restored, "fresh");
             ProcessCluster.waitUntil(
-                    "the child", () -> !admin.getList(DUPLICATES_PATH).isEmpty());
+                    "the child", () -> admin.getList(DUPLICATES_PATH).size() == 3);
 
             assertThat(repairAndListStatuses(restored, "early")).containsExactly("unknown", "unknown");
             assertThat(repairAndListStatuses(restored, "fresh")).containsExactly("cancelled");
@@ -256,6 +288,7 @@ class RestoreForkTest {
         String reconciledToken;
         try (ScriptCluster original = startOriginal()) {
             earlyId = emitEmail(original, "mallory");
+            original.cluster().awaitQuiescence();
             backups.createBackup(original.cluster());
             Thread.sleep(2 * Timestamps.MAX_SKEW_MILLIS);
             lateId = emitEmail(original, "ada");
@@ -406,6 +439,7 @@ class RestoreForkTest {
             assertThat(restored.getFields("s0", "seller")).isEqualTo(Map.of("rate", 500, "sales", 1));
 
             admin.post("/v1/release-effects", Map.of());
+            assertThat(resolveDuplicates(admin, "execute", "e03c430461d000002")).hasSize(1);
             ProcessCluster.waitUntil(
                     "the effects",
                     () -> !sink.executedIds.isEmpty()

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One restore from a backup. The original cluster may have continued all that was pending in the backup, until the
- * release. It has executed the backup's effects under their ids, and those of pending requests under other ids.
+ * release. It has executed the effects of pending requests under other ids. It has executed the backup's effects under
+ * their ids, or under other ids if one repair has cancelled them and a later one has held their emits.
  *
  * @param restoreMillis no id of the backup is later, and each id of the restored cluster is
  * @param releaseMillis {@link #UNRELEASED} until an operator releases the effects
@@ -45,15 +46,16 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
     /** Returns whether the original may have executed {@code effect} under another id. */
     public boolean mayHaveDuplicate(StoredEffect effect) {
         Op.Emit emit = effect.emit();
+        if (isInBackup(emit.effectId())) {
+            return mayHaveExecuted(emit);
+        }
         long originalMillis = effect.ancestry().getOriginalMillis();
         if (originalMillis == 0 && effect.timestamp() != Timestamps.NONE && isInBackup(effect.requestId())) {
             originalMillis = Ids.getTimeMillis(effect.requestId());
         } else if (originalMillis == 0 && effect.timestamp() == Timestamps.NONE) {
             originalMillis = findRepairWorkMillis(effect.getRequestMillis(), emit.effectId(), emit.delayMillis());
         }
-        return !isInBackup(emit.effectId())
-                && originalMillis != 0
-                && precedesRelease(originalMillis + emit.delayMillis());
+        return originalMillis != 0 && precedesRelease(originalMillis + emit.delayMillis());
     }
 
     /**

@@ -93,6 +93,17 @@ class ForkTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true", "10, true", "11, false"})
+    void effectOfTheBackupHasADuplicateIfItWasDueBeforeTheRelease(int delayMinutes, boolean expected) {
+        var fork = new Fork(BACKUP_MILLIS, BACKUP_MILLIS + 10 * MINUTE_MILLIS, 0);
+        var emit = new Op.Emit(createId(BACKUP_MILLIS), "payout", new byte[0], delayMinutes * MINUTE_MILLIS);
+        var effect =
+                new StoredEffect("key", createId(BACKUP_MILLIS - 1), "ada", emit, TraceId.NONE, Ancestry.NONE, 1, 0);
+
+        assertThat(fork.mayHaveDuplicate(effect)).isEqualTo(expected);
+    }
+
     @Test
     void consequenceHasADuplicateOnlyIfTheOriginalCouldSendItsMessage() {
         var fork = new Fork(BACKUP_MILLIS, BACKUP_MILLIS + 10 * MINUTE_MILLIS, 0);

@@ -294,14 +294,13 @@ public final class WorklistEndpoints {
     }
 
     /**
-     * Matches the rows with an unknown outcome whose id only a restored cluster has. The original may have executed
+     * Matches the rows with an unknown outcome in a restored cluster. The original may have executed
      * such an effect under another id, so a second attempt under this one is not safe.
      */
     private Predicate<JsonNode> createOtherIdCheck() {
         List<Fork> forks = local.readCoordinator(Coordinator::getPolicy).forks();
         return row -> !forks.isEmpty()
-                && row.path(RowJson.OUTCOME_MEMBER).asString("").equals(Json.formatConstant(EffectStatus.UNKNOWN))
-                && !forks.getFirst().isInBackup(WorklistSection.getEffectId(row));
+                && row.path(RowJson.OUTCOME_MEMBER).asString("").equals(Json.formatConstant(EffectStatus.UNKNOWN));
     }
 
     /** Returns whether an accepted loss may have dropped a release or a sign-off of the work that a row holds. */
