@@ -60,7 +60,11 @@ final class ApplyOptions {
     @Option(names = "--allow-marked-children", description = "Confirms removing child requests whose senders are kept.")
     boolean allowMarkedChildren;
 
-    @Option(names = "--release-held", description = "Releases all effects and child requests that the repair holds.")
+    @Option(
+            names = "--release-held",
+            description =
+                    "Releases all effects and child requests that the repair holds, but no replacement of an aborted"
+                            + " child.")
     boolean releaseHeld;
 
     void applyRepair(AdminClient admin, RepairStatus status) throws InterruptedException {

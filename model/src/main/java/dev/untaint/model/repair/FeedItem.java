@@ -200,11 +200,15 @@ public sealed interface FeedItem {
             long sentId,
             long dueMillis,
             @Nullable KeyedRun keyedRun) implements DeliveryChange {
-        public HeldChild createHeldChild(int epoch) {
+        public HeldChild createHeldChild(int epoch, boolean isReplacement) {
             var request = new RequestInfo(sender.id(), sender.parentId(), sender.principal(), sender.traceId());
-            return new HeldChild(epoch, key, request, send, sentId, dueMillis, keyedRun);
+            return new HeldChild(epoch, key, request, send, sentId, dueMillis, keyedRun, isReplacement);
         }
     }
+
+    /** The {@link Delivery} of the replacement of an aborted child request. No revision stores this item. */
+    @Tag(12)
+    record ReplacementDelivery(Delivery delivery) implements DeliveryChange {}
 
     /** Withdraws the earlier {@link Delivery} of {@code childId}. */
     @Tag(5)

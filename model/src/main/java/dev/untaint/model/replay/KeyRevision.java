@@ -68,7 +68,11 @@ public record KeyRevision(List<CallRevision> calls, List<FieldRevision> fields, 
             if (call.changes().emits() != null) {
                 items.add(call.changes().emits());
             }
-            items.addAll(call.changes().deliveries());
+            for (FeedItem.Delivery delivery : call.changes().deliveries()) {
+                boolean isReplacement = delivery.sentId()
+                        == DerivedIds.deriveReplacementId(call.request().id());
+                items.add(isReplacement ? new FeedItem.ReplacementDelivery(delivery) : delivery);
+            }
         }
         fields.forEach(field -> items.add(field.toFeedItem(key)));
         return items;

@@ -248,9 +248,6 @@ final class CallEvaluator {
             difference = walk.difference;
             schedule = data.invalid ? new StepSchedule(context, data, data.getSteps(data.chosen)) : walk.schedule;
         }
-        if (schedule.cutWakeTimestamp != Long.MAX_VALUE) {
-            scope.cutWakeups.put(data.call, schedule.cutWakeTimestamp);
-        }
         if (isUnreproduced) {
             reportUnreproduced(
                     data,

@@ -87,8 +87,7 @@ final class UnconfirmedBindings {
         CallOrigin origin = registration.origin();
         long id = registration.childId();
         if (sender == null) {
-            var unsent = new SendBinding(
-                    ChildBinding.createUnsent(registration.to()), id, true, StepSchedule.NO_LAST_TIMESTAMP);
+            var unsent = new SendBinding(ChildBinding.createUnsent(registration.to()), id, true);
             scope.outbox.add(new EngineMessage.BindChild(child, origin, unsent));
             return;
         }
