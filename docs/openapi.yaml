@@ -1737,7 +1737,7 @@ components:
         allow_history_gaps: {type: boolean}
         allow_legacy_operations: {type: boolean}
         allow_other_code: {type: boolean}
-        release_held: {type: boolean, description: 'Releases all effects and child requests that the repair holds, at its cutover, but no replacement of an aborted child.'}
+        release_held: {type: boolean, description: 'Releases all effects and child requests that the repair holds, at its cutover.'}
 
     CancelRequest:
       type: object
@@ -1883,7 +1883,7 @@ components:
         reconciled: {type: boolean, description: 'Only if its type has a reconciler: whether that books, or has booked, the difference.'}
         error: {type: string, description: 'Of a `reconciliation_failed` row.'}
         cause_effect_id: {type: string, description: 'Of a `missing_consequence` row.'}
-        may_have_other_id: {type: boolean, description: 'An aborted child request, or a cluster before a restore or an accepted loss, may have executed it under another id.'}
+        may_have_other_id: {type: boolean, description: 'The outcome is unknown: before a restore or an accepted loss, a cluster may have executed it under another id.'}
         list_incomplete: {type: boolean}
 
     Violation:

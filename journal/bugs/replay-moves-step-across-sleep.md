@@ -25,24 +25,33 @@ Revisions of earlier replays keep their orders until their call runs again.
 
 ## The replacement of an aborted child
 
-At first it was not held for a sleep, since the aborted child's executed effects then lose their emits, and a release repeats them. The aborted child's last record bounded its sleeps instead.
-So an order expired before the payment that had been acknowledged during the sleep. The next bound was the cutover of the first repair that ran the replacement. That still ended a longer sleep early,
-so an unpaid order expired before its deadline, and nothing was listed. The oracle had copied both bounds, until a model reviewer checked it against the rules.
+It is not held for a sleep. We tried that: the aborted child's executed effects then lose their emits, and the release repeats them, which 17 tests of `AbortedEffectsTest` showed.
+At first the aborted child's last record bounded its sleeps. So an order expired before the payment that had been acknowledged during the sleep, also in a resubmit long after the sleep's end. The oracle had the same bound.
 
-**Fix.** A replacement is a new child like any other, and is held if it would sleep at the cutover. The aborted child's attempted effects are then `irreversible` or `unknown`, or are compensated or reconciled.
-Its release repeats them, so neither `--release-held` nor a release by handler or of all rows includes it. Its row has `may_have_other_id`, and only its id releases it. The rows of the first effects stay open.
+The bound is now the millisecond before the cutover of the first repair that runs the replacement. The coordinator keeps that millisecond free, and such a call is evaluated again whenever the cut moves.
+The aborting repair's cutover would be simpler, but is too early for a resubmit. That of each later repair would move the step past live writes.
+
+**Cost.** The steps after such a sleep are validated again in each round, also in the fenced one. A replacement that an earlier release has run moves to the new bound when a replay next evaluates it.
+
+**Tests.** `ReplayOrderCasesTest.replacementOfAnAbortedChildWakesAfterAllWritesBeforeTheCutover` and `replacementThatALaterRepairRunsSleepsToItsEnd`.
+
+## What is left
+
+A sleep that outlasts that cutover still ends at it, so a deadline comes early. `replacementOfAnAbortedChildSleepsToItsEnd` is expected to fail.
 
 | option | why not |
 |---|---|
-| Hold it, and release it like other children | `--release-held` paid twice, where the bound had paid once. Only the `irreversible` row showed that. |
-| Flag only the replacements whose aborted child has emitted | Its root does not know the emits of its callees and descendants. |
-| Pair the released child's emits like those of a keyed command's new run | Only keyed runs have their effects in the store, so each child would need such entries. |
+| Hold it, and pair the released child's emits like those of a keyed command's new run | Only keyed runs have their effects in the store, so each child would need such entries. And the release would repeat the first step, which overwrites the payment. |
 | Delay the cutover until the sleep ends | Under steady traffic, some tainted child is always asleep. |
 | Resume the replacement live | That is exact. Its revisions would have to become journal entries on each shard of its calls, at the activation. We did not build that. |
 
-**Cost.** An operator must decide on each tainted child that sleeps through a cutover. Its release starts with its first step, which can overwrite a later write, such as the payment.
-A replacement that an earlier release has run gets its whole sleep when a replay next evaluates it.
+### Holding the replacement
 
-**Tests.** `ReplayOrderCasesTest.replacementOfAnAbortedChildSleepsToItsEnd`, `AbortedEffectsTest.commitDoesNotReleaseASleepingReplacement` and `HeldWorklistTest.onlyItsIdReleasesTheReplacementOfAnAbortedChild`.
-`ReplayInvariant` checks that no commit releases a replacement, and failed in 3 of 100 seeds without that guard.
-The other cases of `AbortedEffectsTest` now restore the child after the end of its sleep, so they still check that a replacement in the past repeats no effect.
+By the rules, a replacement is a new child, so one that would sleep at the cutover is held. Commit 5273589f built that, with the strict oracle of f74b3dab, and passed 1,000 seeds of `--all-repairs`.
+The aborted child's effects were on the worklist, and only its id released the replacement, so `--release-held` did not pay twice. Both commits are reverted, since the result was worse than the early wakeup.
+
+A model tester gave the counterexample to that rule, on real processes and without a fault. An honest child pays, books the payment, and sleeps. The replay undoes its booking and its finished children, while the payment stands.
+A sign-off loses the child, and a release pays again under a new id. A resubmit after the sleep's end, a revert and a later replay all leave it held. So no action of an operator gives the right result.
+With the bound, it pays once and books once, and only its last step comes early.
+
+The tester proposed that a resubmit run a held replacement in the past once its sleep has ended. We did not try that.

@@ -16,6 +16,6 @@ public enum ApplyOption {
     ALLOW_OTHER_CODE,
     /** A time range may remove child requests whose senders are kept. */
     ALLOW_MARKED_CHILDREN,
-    /** Releases all effects and child requests that the repair holds, but no replacement of an aborted child. */
+    /** Releases all effects and child requests that the repair holds. */
     RELEASE_HELD
 }

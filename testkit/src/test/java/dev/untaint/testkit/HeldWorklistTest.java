@@ -34,13 +34,9 @@ class HeldWorklistTest {
     private static final CommandRef<String, Void> REMIND = CommandRef.of("shop", "remind", String.class);
     private static final CommandRef<String, Void> NOTIFY = CommandRef.of("shop", "notify", String.class);
     private static final CommandRef<String, Void> RESERVE = CommandRef.of("shop", "reserve", String.class);
-    private static final CommandRef<String, Void> START_WAIT = CommandRef.of("shop", "start_wait", String.class);
-    private static final CommandRef<String, Void> WAIT = CommandRef.of("shop", "wait", String.class);
-    private static final CommandRef<Boolean, Void> STOP = CommandRef.of("shop", "stop", Boolean.class);
     private static final EffectType<String> EMAIL = new EffectType<>("email", String.class);
     private static final EffectType<String> RESERVATION = new EffectType<>("reservation", String.class);
     private static final Field<Long> BLOCKED = Field.int64("blocked");
-    private static final Field<Long> STOPPED = Field.int64("stopped");
 
     private final Map<String, String> payloadsByEffectId = new ConcurrentHashMap<>();
 
@@ -90,31 +86,6 @@ class HeldWorklistTest {
                     "the emails",
                     () -> admin.get("/v1/status").path("pending_effects").asInt() == 0);
             assertThat(payloadsByEffectId.values()).containsExactlyInAnyOrder("b", "c");
-        }
-    }
-
-    @Test
-    void onlyItsIdReleasesTheReplacementOfAnAbortedChild() throws Exception {
-        try (TestCluster cluster = TestCluster.start(directory, createService())) {
-            AdminClient admin = cluster.getAdminClient();
-            cluster.call("attacker", BLOCK, "k", true);
-            cluster.call("buyer", START_WAIT, "other", "a");
-            ProcessCluster.waitUntil("the email", () -> payloadsByEffectId.size() == 1);
-            String path = getWorklistPath(cluster.repair(RepairRequest.replay(Selector.ofPrincipal("attacker")))
-                    .getId());
-            cluster.call("buyer", STOP, "k", true);
-
-            assertThat(release(admin, path, "all", true)).isZero();
-            assertThat(release(admin, path, "handler", "wait")).isZero();
-            assertThat(listOpenRows(admin, path)).containsExactly("held_child a", "irreversible a");
-            assertThat(admin.getList(path + "?status=held_child"))
-                    .singleElement()
-                    .matches(row -> row.path("may_have_other_id").asBoolean());
-
-            assertThat(release(admin, path, "effect_ids", List.of(findRowId(admin, path, "held_child a"))))
-                    .isOne();
-            ProcessCluster.waitUntil("the second email", () -> payloadsByEffectId.size() == 2);
-            assertThat(listOpenRows(admin, path)).containsExactly("irreversible a");
         }
     }
 
@@ -344,18 +315,6 @@ class HeldWorklistTest {
                         },
                         PUBLIC,
                         RESUBMITTABLE)
-                .voidCommand(START_WAIT, (context, name) -> context.send(WAIT, "k", name), PUBLIC, RESUBMITTABLE)
-                .voidCommand(
-                        WAIT,
-                        (context, name) -> {
-                            context.getOrDefault(BLOCKED, 0L);
-                            context.emit(EMAIL, name);
-                            while (context.get(STOPPED) == null) {
-                                context.sleep(Duration.ofMinutes(1));
-                            }
-                        },
-                        RESUBMITTABLE)
-                .voidCommand(STOP, (context, _) -> context.set(STOPPED, 1L), PUBLIC)
                 .voidCommand(
                         RESERVE,
                         (context, name) -> {

@@ -27,8 +27,6 @@ class AbortedChildRetentionTest extends ReplayCaseTestBase {
         cluster.retainedFromMillis = isPastRetention ? cluster.nowMillis : 0;
         forge("k", "set", "x=5");
         cluster.runRequestStep(childId);
-        // Otherwise the replacement would sleep at the cutover, and be held.
-        advanceClock(1);
 
         assertThat(replay().newChildren()).hasSize(1);
         assertThat(findValue("k", "sum")).isEqualTo(1);

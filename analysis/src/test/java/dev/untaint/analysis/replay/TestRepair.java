@@ -361,7 +361,7 @@ final class TestRepair {
                         new CallId(call.request().id(), call.path()),
                         (_, _) -> call.kind() == CallRevision.Kind.UNCHANGED ? null : call));
         for (FeedItem item : revision.toFeedItems(encoded.key())) {
-            switch (item instanceof FeedItem.ReplacementDelivery replacement ? replacement.delivery() : item) {
+            switch (item) {
                 case FeedItem.Compensation change ->
                     compensations.put(List.of(shard.service(), change.key(), change.field()), change);
                 case FeedItem.Withdrawal(String key, String field) ->
@@ -468,8 +468,7 @@ final class TestRepair {
         });
         deliveries.forEach((id, delivery) -> assertNull(cluster.heldChildren.put(
                 id,
-                new LiveCluster.HeldEntry(
-                        Objects.requireNonNull(senders.get(id)), delivery.createHeldChild(epoch, false)))));
+                new LiveCluster.HeldEntry(Objects.requireNonNull(senders.get(id)), delivery.createHeldChild(epoch)))));
         cluster.nowMillis += 200;
     }
 

@@ -60,11 +60,7 @@ final class ApplyOptions {
     @Option(names = "--allow-marked-children", description = "Confirms removing child requests whose senders are kept.")
     boolean allowMarkedChildren;
 
-    @Option(
-            names = "--release-held",
-            description =
-                    "Releases all effects and child requests that the repair holds, but no replacement of an aborted"
-                            + " child.")
+    @Option(names = "--release-held", description = "Releases all effects and child requests that the repair holds.")
     boolean releaseHeld;
 
     void applyRepair(AdminClient admin, RepairStatus status) throws InterruptedException {

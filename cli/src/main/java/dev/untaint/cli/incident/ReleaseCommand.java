@@ -92,9 +92,8 @@ final class ReleaseCommand implements Callable<Integer> {
                 if (skippedCount > 0) {
                     options.getOut()
                             .printf(
-                                    "Skipped: %,d that an aborted child request or the original cluster may have"
-                                            + " executed under other ids. Search the receiver by payload, and"
-                                            + " release them with --effect-id.%n",
+                                    "Skipped: %,d that the original cluster may have executed under other ids."
+                                            + " Search the receiver by payload, and release them with --effect-id.%n",
                                     skippedCount);
                 }
             }

@@ -49,9 +49,13 @@ final class ReplayControl {
                 cutTimestamp, decision, convergence.getWindow(), completeRound, engines);
     }
 
-    /** A shard's timestamps are ahead of the time after a restart, so the cut also follows {@code reports}. */
+    /**
+     * A shard's timestamps are ahead of the time after a restart, so the cut also follows {@code reports}. It leaves a
+     * free millisecond, in which the replacements of aborted children end their sleeps.
+     */
     void moveCut(long clusterMillis, List<RunReport> reports) {
-        cutTimestamp = Math.max(cutTimestamp + 1, findLaterTimestamp(clusterMillis, reports));
+        long lastMillis = Timestamps.getTimeMillis(findLaterTimestamp(clusterMillis, reports) - 1);
+        cutTimestamp = Math.max(cutTimestamp + 1, Timestamps.createFirst(lastMillis + 2));
     }
 
     /** Returns a timestamp after {@code clusterMillis}, and after all that the shards have reported. */

@@ -106,8 +106,6 @@ final class RevisionCursor {
     private boolean isApplied(FeedItem item, Closure closure, HistoryReader reader, long endOffset) {
         if (item instanceof FeedItem.Compensation compensation) {
             return isWritten(compensation.key(), compensation.field(), reader, closure.endOffset(), endOffset);
-        } else if (item instanceof FeedItem.ReplacementDelivery(FeedItem.Delivery delivery)) {
-            return isApplied(delivery, closure, reader, endOffset);
         } else if (item instanceof FeedItem.Delivery delivery) {
             if (!deliveryKeys.contains(delivery.key())) {
                 RevisionLog.visitKey(

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param send has the child's id in the corrected history
  * @param sentId what {@code send} has returned to the handler
  * @param keyedRun that of the sender
- * @param isReplacement it replaces an aborted child, whose effects it would repeat, so only its id releases it
  */
 @Evolvable
 public record HeldChild(
@@ -24,8 +23,7 @@ public record HeldChild(
         Op.Send send,
         long sentId,
         long dueMillis,
-        @Nullable KeyedRun keyedRun,
-        boolean isReplacement) {
+        @Nullable KeyedRun keyedRun) {
     public static final Codec<HeldChild> CODEC = Codecs.get(HeldChild.class);
 
     public long getId() {

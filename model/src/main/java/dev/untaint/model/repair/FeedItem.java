@@ -200,15 +200,11 @@ public sealed interface FeedItem {
             long sentId,
             long dueMillis,
             @Nullable KeyedRun keyedRun) implements DeliveryChange {
-        public HeldChild createHeldChild(int epoch, boolean isReplacement) {
+        public HeldChild createHeldChild(int epoch) {
             var request = new RequestInfo(sender.id(), sender.parentId(), sender.principal(), sender.traceId());
-            return new HeldChild(epoch, key, request, send, sentId, dueMillis, keyedRun, isReplacement);
+            return new HeldChild(epoch, key, request, send, sentId, dueMillis, keyedRun);
         }
     }
-
-    /** The {@link Delivery} of the replacement of an aborted child request. No revision stores this item. */
-    @Tag(12)
-    record ReplacementDelivery(Delivery delivery) implements DeliveryChange {}
 
     /** Withdraws the earlier {@link Delivery} of {@code childId}. */
     @Tag(5)

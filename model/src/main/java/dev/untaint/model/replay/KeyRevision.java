@@ -68,11 +68,7 @@ public record KeyRevision(List<CallRevision> calls, List<FieldRevision> fields, 
             if (call.changes().emits() != null) {
                 items.add(call.changes().emits());
             }
-            for (FeedItem.Delivery delivery : call.changes().deliveries()) {
-                boolean isReplacement = delivery.sentId()
-                        == DerivedIds.deriveReplacementId(call.request().id());
-                items.add(isReplacement ? new FeedItem.ReplacementDelivery(delivery) : delivery);
-            }
+            items.addAll(call.changes().deliveries());
         }
         fields.forEach(field -> items.add(field.toFeedItem(key)));
         return items;

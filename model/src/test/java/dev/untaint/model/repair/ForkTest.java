@@ -76,7 +76,7 @@ class ForkTest {
                 isDerived ? Ids.createDerived(7) : createId(requestMillis), Ids.NONE, "ada", TraceId.NONE);
         var send = new Op.Send(Ids.createDerived(8), "ledger", "key", "pay", new byte[0], dueMillis - requestMillis);
         StoredSend released =
-                StoredSend.create(new HeldChild(heldEpoch, "key", sender, send, send.childId(), dueMillis, null, false)
+                StoredSend.create(new HeldChild(heldEpoch, "key", sender, send, send.childId(), dueMillis, null)
                         .createRelease(createId(nowMillis)));
         Ancestry ancestry = fork.addOriginalMillis(
                 released.getChildAncestry(), released.getChild(), Math.max(nowMillis, dueMillis));

@@ -27,17 +27,13 @@ final class StagedDeliveries {
     void apply(FeedItem.DeliveryChange change) {
         switch (change) {
             case FeedItem.DeliveryWithdrawal(long childId) -> items.remove(childId);
-            case FeedItem.Delivery delivery -> putItem(delivery.send().childId(), change);
-            case FeedItem.ReplacementDelivery(FeedItem.Delivery delivery) ->
-                putItem(delivery.send().childId(), change);
+            case FeedItem.Delivery delivery -> {
+                byte[] item = EncodedCompensations.ITEM_CODEC.encode(delivery);
+                items.put(delivery.send().childId(), item);
+                unwrittenIds.add(delivery.send().childId());
+                allocatedBytes += OVERHEAD_BYTES + item.length;
+            }
         }
-    }
-
-    private void putItem(long childId, FeedItem delivery) {
-        byte[] item = EncodedCompensations.ITEM_CODEC.encode(delivery);
-        items.put(childId, item);
-        unwrittenIds.add(childId);
-        allocatedBytes += OVERHEAD_BYTES + item.length;
     }
 
     /** Only before the activation. */
@@ -74,8 +70,8 @@ final class StagedDeliveries {
         while (!items.isEmpty()
                 && repair.session.isDispatching(repair.context.getMonotonicMillis())
                 && pacer.hasCapacity()) {
-            HeldChild child = readFirstChild(commit.epoch());
-            if (child.isReplacement() || !repair.releasesHeldWork(commit)) {
+            HeldChild child = readFirstDelivery().createHeldChild(commit.epoch());
+            if (!repair.releasesHeldWork(commit)) {
                 repair.heldChildren.holdChild(child);
             } else if (!repair.heldChildren.tryRelease(child)) {
                 return;
@@ -86,16 +82,13 @@ final class StagedDeliveries {
         }
     }
 
-    private HeldChild readFirstChild(int epoch) {
+    private FeedItem.Delivery readFirstDelivery() {
         long childId = items.firstLongKey();
         byte[] item = items.get(childId);
         if (item.length == 0) {
             SpilledFeed source = Objects.requireNonNull(disk);
             item = source.readEntry(source.createKey(SpilledFeed.Table.DELIVERY, childId));
         }
-        FeedItem change = EncodedCompensations.ITEM_CODEC.decode(item);
-        return change instanceof FeedItem.ReplacementDelivery(FeedItem.Delivery delivery)
-                ? delivery.createHeldChild(epoch, true)
-                : ((FeedItem.Delivery) change).createHeldChild(epoch, false);
+        return (FeedItem.Delivery) EncodedCompensations.ITEM_CODEC.decode(item);
     }
 }

@@ -11,14 +11,11 @@ import static dev.untaint.simulator.Scenario.set;
 import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
-import dev.untaint.model.selector.Selector;
 import dev.untaint.protocol.message.CallMessage;
-import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
@@ -37,7 +34,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class AbortedEffectsTest {
     private static final ServiceKey OTHER = new ServiceKey(A.service(), "other");
     private static final String SECOND_FORGER = "second";
-    private static final long SLEEP_MILLIS = 8_000;
 
     private final Scenario scenario = new Scenario();
 
@@ -63,39 +59,9 @@ class AbortedEffectsTest {
             scenario.runRepair(RepairKind.REPLAY, SECOND_FORGER);
         }
 
-        restoreAfterSleep(kind, scenario.runRepair(RepairKind.REMOVE, FORGER));
+        scenario.runRepair(kind, scenario.runRepair(RepairKind.REMOVE, FORGER));
 
         assertExecutedPayloads(1L, 2L, 3L, 4L);
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"REPLAY", "RESUBMIT", "REVERT"})
-    void commitDoesNotReleaseASleepingReplacement(RepairKind kind) {
-        sendChild(createSlowCommand(createEmit(1), createSend(createCommand(OTHER, createEmit(2)))));
-
-        long targetId = kind.hasTarget() ? scenario.runRepair(RepairKind.REMOVE, FORGER) : 0;
-        Administrator administrator = scenario.getSimulation().getAdministrator();
-        administrator.setReleaseProbability(1);
-        administrator.createRepair(
-                kind,
-                nowMillis -> kind.hasTarget() ? Selector.NONE : new Selector(FORGER, 0, nowMillis, null, null),
-                targetId,
-                List.of(),
-                false,
-                id -> administrator.submitAfter(0, administrator.createApply(id, Long.MAX_VALUE)));
-        scenario.runFor(2 * SLEEP_MILLIS);
-
-        assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
-        assertThat(scenario.listDeliveredPayloads()).containsExactly("1", "2");
-        assertThat(scenario.listDurableRecords(B, StreamRecord.SendHeld.class))
-                .singleElement()
-                .matches(held -> held.child().isReplacement());
-
-        // The release of its id repeats both effects, and the rows of the first two stay.
-        assertExecutedPayloads(1L, 2L, 1L, 2L);
-        for (ServiceKey key : List.of(B, OTHER)) {
-            assertThat(scenario.listEffectStatuses(key)).containsOnly(EffectStatus.IRREVERSIBLE);
-        }
     }
 
     @ParameterizedTest
@@ -105,7 +71,7 @@ class AbortedEffectsTest {
                 createEmit(1), createSend(createCommand(OTHER, createEmit(2), call(createCommand(B, createEmit(3)))))));
 
         for (int count = 0; count < 2; count++) {
-            restoreAfterSleep(RepairKind.REVERT, scenario.runRepair(kind, USER));
+            scenario.runRepair(RepairKind.REVERT, scenario.runRepair(kind, USER));
             scenario.runFor(1_000);
         }
 
@@ -117,7 +83,7 @@ class AbortedEffectsTest {
     void newRunExecutesOnlyTheEffectsThatARemovalReversed(EffectType type) {
         sendChild(createSlowCommand(new Instruction.Emit(type, 6_000, "1"), new Instruction.Emit(type, 0, "2")));
 
-        restoreAfterSleep(RepairKind.RESUBMIT, scenario.runRepair(RepairKind.REMOVE, FORGER));
+        scenario.runRepair(RepairKind.RESUBMIT, scenario.runRepair(RepairKind.REMOVE, FORGER));
 
         assertExecutedPayloads(type == EffectType.RESERVATION ? new Long[] {1L, 2L, 2L} : new Long[] {1L, 2L});
     }
@@ -129,7 +95,7 @@ class AbortedEffectsTest {
         long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
         scenario.getSimulation().getSink().setFailureProbability(0);
 
-        restoreAfterSleep(RepairKind.RESUBMIT, repairId);
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
 
         assertExecutedPayloads();
     }
@@ -141,7 +107,7 @@ class AbortedEffectsTest {
                 createSend(createCommand(OTHER, GET, createEmit(1), call(createCommand(A, createEmit(2)))))));
         scenario.runRepair(RepairKind.REMOVE, SECOND_FORGER);
 
-        restoreAfterSleep(RepairKind.RESUBMIT, scenario.runRepair(RepairKind.REMOVE, FORGER));
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
 
         assertExecutedPayloads(1L, 2L);
     }
@@ -156,7 +122,7 @@ class AbortedEffectsTest {
         scenario.releaseHeldWork();
         assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(1);
 
-        restoreAfterSleep(RepairKind.RESUBMIT, scenario.runRepair(RepairKind.REMOVE, FORGER));
+        scenario.runRepair(RepairKind.RESUBMIT, scenario.runRepair(RepairKind.REMOVE, FORGER));
 
         assertExecutedPayloads(1L);
     }
@@ -169,7 +135,7 @@ class AbortedEffectsTest {
         scenario.runRepair(RepairKind.REPLAY, SECOND_FORGER);
         scenario.runCommand(USER, OTHER, set(1));
 
-        restoreAfterSleep(RepairKind.RESUBMIT, scenario.runRepair(RepairKind.REMOVE, FORGER));
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
 
         assertExecutedPayloads(1L);
     }
@@ -184,7 +150,7 @@ class AbortedEffectsTest {
         scenario.runFor(1_000);
         long repairId = scenario.runRepair(RepairKind.REMOVE, USER);
 
-        restoreAfterSleep(RepairKind.REVERT, repairId);
+        scenario.runRepair(RepairKind.REVERT, repairId);
         deliveries.discard();
 
         assertExecutedPayloads(1L);
@@ -241,15 +207,9 @@ class AbortedEffectsTest {
     private static Program createSlowCommand(Instruction... instructions) {
         List<Instruction> body = new ArrayList<>(List.of(instructions));
         body.addFirst(GET);
-        body.add(new Instruction.Sleep(SLEEP_MILLIS));
+        body.add(new Instruction.Sleep(8_000));
         body.add(call(createCommand(A, add(1))));
         return createCommand(B, body.toArray(Instruction[]::new));
-    }
-
-    /** Restores an aborted child late enough that its replacement runs in the repair, instead of being held. */
-    private void restoreAfterSleep(RepairKind kind, long repairId) {
-        scenario.runFor(SLEEP_MILLIS);
-        scenario.runRepair(kind, repairId);
     }
 
     private void sendChild(Program child) {

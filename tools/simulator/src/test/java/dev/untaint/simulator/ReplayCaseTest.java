@@ -23,7 +23,6 @@ import dev.untaint.model.repair.Pin;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.step.Limits;
-import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -347,14 +346,14 @@ class ReplayCaseTest {
     @Test
     void abortedChildIsReplacedInThePast() {
         scenario.runCommand(FORGER, B, put("x", 1));
-        var calls = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.ResumableInvoke);
         scenario.runCommand(
-                USER, A, sendChild(B, 0, new Instruction.Get("x"), set(1), call(createCommand(A, GET)), put("ran", 1)));
-        calls.waitForMessage();
+                USER,
+                A,
+                sendChild(B, 0, new Instruction.Get("x"), set(1), new Instruction.Sleep(30_000), put("ran", 1)));
+        scenario.runFor(100);
         scenario.runCommand(USER, B, set(2));
 
         replay();
-        calls.discard();
 
         assertThat(readFields(B)).isEqualTo(Map.of(Scenario.FIELD, new Value.Int(2), "ran", new Value.Int(1)));
     }

@@ -117,7 +117,6 @@ class ReplayScheduleTest {
         scenario.runFor(200);
 
         scenario.runRepair(RepairKind.REPLAY, FORGER);
-        scenario.releaseHeldWork();
         scenario.runFor(5_000);
 
         assertBalanceWhenDone(240);

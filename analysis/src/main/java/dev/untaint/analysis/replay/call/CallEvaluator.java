@@ -248,6 +248,9 @@ final class CallEvaluator {
             difference = walk.difference;
             schedule = data.invalid ? new StepSchedule(context, data, data.getSteps(data.chosen)) : walk.schedule;
         }
+        if (schedule.cutWakeTimestamp != Long.MAX_VALUE) {
+            scope.cutWakeups.put(data.call, schedule.cutWakeTimestamp);
+        }
         if (isUnreproduced) {
             reportUnreproduced(
                     data,

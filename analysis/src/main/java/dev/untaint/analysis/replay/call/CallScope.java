@@ -71,6 +71,9 @@ public final class CallScope {
     /** The roots of the new children that any pass has held for a sleep that has not ended. */
     final Map<CallState, Sleep> sleepingRoots = new LinkedHashMap<>();
 
+    /** The calls of replacements with a sleep that the present cut has ended in any pass, with that end. */
+    final Map<CallState, Long> cutWakeups = new LinkedHashMap<>();
+
     /** The roots of the new children that are not due yet, with their due timestamps. */
     final Map<CallState, Long> heldRoots = new LinkedHashMap<>();
 

@@ -176,6 +176,11 @@ public final class Calls {
     /** Evaluates the held children that are due before the new cut, and the calls that may wake before it. */
     public void onCutMoved() {
         scope.sleepers.keySet().forEach(scope::schedule);
+        scope.cutWakeups.forEach((call, wakeTimestamp) -> {
+            scope.refutedTimestamp = Math.min(scope.refutedTimestamp, wakeTimestamp);
+            scope.schedule(call);
+        });
+        scope.cutWakeups.clear();
         scope.sleepingRoots.entrySet().removeIf(root -> {
             boolean wakes = root.getValue().wakeTimestamp() < scope.context.cutTimestamp;
             if (wakes) {

@@ -19,6 +19,7 @@ import dev.untaint.model.replay.ChildBinding;
 import dev.untaint.model.replay.DerivedIds;
 import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.StepOrder;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -175,7 +176,11 @@ final class Children {
     private CallLinks.Child bindChild(
             CallData data, CallLinks.Child link, byte @Nullable [] baseInput, ChildBinding binding) {
         long requestId = data.call.key.resolveChildId(link.childId());
-        long hash = CallScope.hashMessage(requestId, binding.getDueOrder(), binding.input());
+        long lastTimestamp = isReplacement(data, link)
+                ? StepSchedule.getLastReplacementTimestamp(scope.context, link.childId())
+                : StepSchedule.NO_LAST_TIMESTAMP;
+        long hash = CallScope.hashMessage(
+                requestId + HashCommon.murmurHash3(lastTimestamp), binding.getDueOrder(), binding.input());
         if (hash == link.bindHash()) {
             return link;
         }
@@ -189,7 +194,10 @@ final class Children {
                 link,
                 requestId,
                 new SendBinding(
-                        binding, link.childId(), baseInput == null || !Arrays.equals(baseInput, binding.input())));
+                        binding,
+                        link.childId(),
+                        baseInput == null || !Arrays.equals(baseInput, binding.input()),
+                        lastTimestamp));
         return new CallLinks.Child(
                 link.childId(),
                 requestId,
@@ -206,7 +214,7 @@ final class Children {
         for (Long releasedId; (releasedId = data.call.key.findReleasedId(id)) != null; id = releasedId) {
             if (scope.requests.isCandidate(id)) {
                 var unsent = ChildBinding.createUnsent(data.call.getAddress());
-                sendBinding(data, link, id, new SendBinding(unsent, link.childId(), true));
+                sendBinding(data, link, id, new SendBinding(unsent, link.childId(), true, 0));
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.untaint.analysis.replay.call;
 
 import dev.untaint.analysis.replay.message.CallBinding;
 import dev.untaint.analysis.replay.message.CallReport;
+import dev.untaint.analysis.replay.message.SendBinding;
 import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.state.CallData;
@@ -20,6 +21,9 @@ final class StepSchedule {
     /** The last timestamp of a request without an original. */
     static final long NO_LAST_TIMESTAMP = Long.MAX_VALUE;
 
+    /** Stands for the last timestamp of a replacement that this repair runs first, which moves with the cut. */
+    static final long LAST_TIMESTAMP_AT_CUT = Long.MAX_VALUE - 1;
+
     /** That of a call that is not made. */
     static final StepSchedule EMPTY = new StepSchedule();
 
@@ -30,6 +34,9 @@ final class StepSchedule {
 
     /** The first step that has run with another time than it has now, or {@link Integer#MAX_VALUE}. */
     int wrongTimeIndex = Integer.MAX_VALUE;
+
+    /** Where the cut has ended a sleep, or {@link Long#MAX_VALUE}. */
+    long cutWakeTimestamp = Long.MAX_VALUE;
 
     private StepSchedule() {
         orders = List.of();
@@ -70,21 +77,44 @@ final class StepSchedule {
     }
 
     /** The client has got its response after the original's last step, so no new sleep lasts beyond that. */
-    private static StepOrder computeWakeup(ReplayContext context, CallData data, StepOrder start, long sleepMillis) {
-        long timestamp = Math.min(
-                Timestamps.deriveWakeup(start.timestamp(), sleepMillis, data.call.requestId), getLastTimestamp(data));
+    private StepOrder computeWakeup(ReplayContext context, CallData data, StepOrder start, long sleepMillis) {
+        long timestamp = Timestamps.deriveWakeup(start.timestamp(), sleepMillis, data.call.requestId);
+        long lastTimestamp = getLastTimestamp(data);
+        if (lastTimestamp == LAST_TIMESTAMP_AT_CUT) {
+            lastTimestamp = computeLastWakeup(context.cutTimestamp, data.call.requestId);
+            cutWakeTimestamp = timestamp > lastTimestamp ? lastTimestamp : cutWakeTimestamp;
+        }
+        timestamp = Math.min(timestamp, lastTimestamp);
         return StepOrder.max(start, StepOrder.create(context.earlier.findEpochAt(timestamp, start.epoch()), timestamp));
     }
 
-    /** Returns that of the last record of the request's root, or {@link #NO_LAST_TIMESTAMP}. */
+    /**
+     * Returns the last timestamp of the replacement of an aborted child. Held for a sleep, its release would repeat
+     * that child's effects. So its sleeps end before the cutover of the first repair that runs it.
+     */
+    static long getLastReplacementTimestamp(ReplayContext context, long replacementId) {
+        long cutoverTimestamp = context.newChildren.getFirstCutoverTimestamp(replacementId);
+        return cutoverTimestamp == Timestamps.NONE
+                ? LAST_TIMESTAMP_AT_CUT
+                : computeLastWakeup(cutoverTimestamp, replacementId);
+    }
+
+    /** The coordinator leaves the last millisecond before a cut free of the steps that the shards have reported. */
+    private static long computeLastWakeup(long cutTimestamp, long requestId) {
+        return Timestamps.deriveWakeup(
+                Timestamps.createFirst(Timestamps.getTimeMillis(cutTimestamp) - 1), 0, requestId);
+    }
+
+    /** Returns that of the last record of the request's root. Without one, its sender's binding has it. */
     static long getLastTimestamp(CallData data) {
         CallBinding binding = data.links.binding;
+        SendBinding sent = data.links.sendBinding;
         if (binding != null) {
             return binding.lastTimestamp();
+        } else if (!data.original.records.isEmpty()) {
+            return data.original.records.getLast().order.timestamp();
         }
-        return data.original.records.isEmpty()
-                ? NO_LAST_TIMESTAMP
-                : data.original.records.getLast().order.timestamp();
+        return sent == null ? NO_LAST_TIMESTAMP : sent.lastTimestamp();
     }
 
     /**

@@ -87,7 +87,8 @@ final class UnconfirmedBindings {
         CallOrigin origin = registration.origin();
         long id = registration.childId();
         if (sender == null) {
-            var unsent = new SendBinding(ChildBinding.createUnsent(registration.to()), id, true);
+            var unsent = new SendBinding(
+                    ChildBinding.createUnsent(registration.to()), id, true, StepSchedule.NO_LAST_TIMESTAMP);
             scope.outbox.add(new EngineMessage.BindChild(child, origin, unsent));
             return;
         }

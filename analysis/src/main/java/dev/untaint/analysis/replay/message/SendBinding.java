@@ -7,5 +7,6 @@ import dev.untaint.model.replay.ChildBinding;
  *
  * @param childId what {@code send} returns, which is not the request's id after a release
  * @param inputChanged the send is new, or had another input before the repair
+ * @param lastTimestamp bounds the sleeps of the replacement of an aborted child, else {@link Long#MAX_VALUE}
  */
-public record SendBinding(ChildBinding binding, long childId, boolean inputChanged) {}
+public record SendBinding(ChildBinding binding, long childId, boolean inputChanged, long lastTimestamp) {}

@@ -72,6 +72,15 @@ public final class EarlierRepairs {
         return epoch < lastEngineEpoch;
     }
 
+    /** Returns that of the repair that has started {@code epoch}, or 0 if its closure has expired. */
+    long getCutoverTimestamp(int epoch) {
+        return repairs.stream()
+                .filter(repair -> repair.closure.epoch() == epoch)
+                .mapToLong(repair -> repair.closure.getCutoverTimestamp())
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Returns the epoch of a step at {@code timestamp} that follows one of {@code firstEpoch}. */
     public int findEpochAt(long timestamp, int firstEpoch) {
         int epoch = firstEpoch;

@@ -64,6 +64,9 @@ public final class NewChildIndex {
     /** By the id of a released child: the id under which it was held. */
     private final Long2LongOpenHashMap heldIds = new Long2LongOpenHashMap();
 
+    /** By the id of a replacement: the cutover of the first repair that has run it. */
+    private final Long2LongOpenHashMap firstCutoverTimestamps = new Long2LongOpenHashMap();
+
     private long inputBytes;
 
     public NewChildIndex(ReplayContext context) {
@@ -79,12 +82,21 @@ public final class NewChildIndex {
                         context.job.trace().earlierClosures(),
                         context.endOffset,
                         added -> releasedChildren.add(addRelease(added)))
-                .values()
-                .forEach(entries::putAll);
+                .forEach(this::addEntries);
         for (Entry entry : entries.values()) {
             inputBytes += entry.input == null ? 0 : entry.input.length;
         }
         return releasedChildren;
+    }
+
+    private void addEntries(int epoch, Map<Long, Entry> added) {
+        entries.putAll(added);
+        long cutoverTimestamp = context.earlier.getCutoverTimestamp(epoch);
+        for (Entry entry : added.values()) {
+            if (entry.hasRun && entry.isReplacement()) {
+                firstCutoverTimestamps.putIfAbsent(entry.request.id(), cutoverTimestamp);
+            }
+        }
     }
 
     /** Returns the new children of {@code closures} by epoch and id, and passes their releases to {@code onRelease}. */
@@ -148,6 +160,11 @@ public final class NewChildIndex {
     /** Returns the id under which the released child {@code requestId} was held, or 0. */
     public long findHeldId(long requestId) {
         return heldIds.get(requestId);
+    }
+
+    /** Returns the cutover of the first repair that has run {@code replacementId}, or 0. */
+    public long getFirstCutoverTimestamp(long replacementId) {
+        return firstCutoverTimestamps.get(replacementId);
     }
 
     long getAllocatedBytes() {

@@ -63,7 +63,7 @@ const MEANINGS_BY_OUTCOME = {
 };
 
 const OTHER_ID_TEXT =
-  "An aborted child request, or a cluster before a restore or an accepted loss, may have executed it under another id: ask the receiver by payload. ";
+  "Before a restore or an accepted loss, a cluster may have executed it under another id: ask the receiver by payload. ";
 
 /** New runs add rows of the last status at any time, so those are released only singly. */
 const RELEASABLE_STATUSES = [...HELD_STATUSES, "changed_effect"];
@@ -212,7 +212,7 @@ export function renderWorklistTab(context) {
         const { released, skipped } = await postJson(`${path}/releases`, body).finally(reloadItems);
         if (released !== expectedCount)
           throw new Error(
-            `Released ${formatCount(released)}, not ${formatCount(expectedCount)}. ${skipped > 0 ? `Skipped ${formatCount(skipped)} that an aborted child request or the original of a restored cluster may have executed under another id: release those singly. ` : ""}Go back, and check the rows.`,
+            `Released ${formatCount(released)}, not ${formatCount(expectedCount)}. ${skipped > 0 ? `Skipped ${formatCount(skipped)} that the original of this restored cluster may have executed under another id: release those singly. ` : ""}Go back, and check the rows.`,
           );
       },
     };

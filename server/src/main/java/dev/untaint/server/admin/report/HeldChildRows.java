@@ -84,6 +84,6 @@ record HeldChildRows(AdminServices services) {
                 .put("due", Json.formatTime(child.dueMillis()))
                 .set("payload", Json.parseDocument(child.send().input()));
         row.putObject("sender").put("service", shard.service()).put("key", child.key());
-        return child.isReplacement() ? row.put(WorklistEndpoints.OTHER_ID_MEMBER, true) : row;
+        return row;
     }
 }

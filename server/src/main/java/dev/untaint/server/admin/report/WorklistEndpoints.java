@@ -59,7 +59,7 @@ public final class WorklistEndpoints {
                     + " may_have_other_id")
             .split(" "));
 
-    static final String OTHER_ID_MEMBER = "may_have_other_id";
+    private static final String OTHER_ID_MEMBER = "may_have_other_id";
 
     private static final int MAX_EFFECT_IDS = 10_000;
     private static final int MAX_NOTE_LENGTH = 1_000;
@@ -279,7 +279,7 @@ public final class WorklistEndpoints {
                 return ids.contains(WorklistSection.getEffectId(row));
             }
             boolean isChosen = request.releases(WorklistSection.getCategory(row));
-            if (isChosen && (row.has(OTHER_ID_MEMBER) || mayHaveOtherId.test(row))) {
+            if (isChosen && mayHaveOtherId.test(row)) {
                 skippedIds.add(WorklistSection.getEffectId(row));
                 return false;
             }

@@ -17,6 +17,9 @@ final class Outbox {
     private final Map<Long, Long> releasedIds = new HashMap<>();
     private final List<Long> cutoverTimestamps = new ArrayList<>();
 
+    /** By new child: the cutover of the first repair that has run it. */
+    private final Map<Long, Long> firstCutoverTimestamps = new HashMap<>();
+
     void addSend(Action.Send send) {
         entries.put(send.childId(), new Entry(send.input(), false));
     }
@@ -50,6 +53,11 @@ final class Outbox {
         cutoverTimestamps.add(timestamp);
     }
 
+    /** Returns the cutover of the first repair that runs the new child {@code requestId}. */
+    long getFirstCutoverTimestamp(long requestId) {
+        return firstCutoverTimestamps.getOrDefault(requestId, cutoverTimestamps.getLast());
+    }
+
     /** Returns when a new child is due. */
     Order computeDueOrder(Order send, long delayMillis) {
         return createOrder(send, RequestIds.addMillis(send.timestamp(), delayMillis));
@@ -66,6 +74,8 @@ final class Outbox {
 
     /** Drops each child that the corrected history {@code pass} does not keep. */
     void replaceEntries(Pass pass) {
+        pass.newChildren.forEach(
+                child -> firstCutoverTimestamps.putIfAbsent(child.request().id(), cutoverTimestamps.getLast()));
         entries.clear();
         pass.pendingChildren.forEach(child -> entries.put(child.request().id(), new Entry(child.input(), false)));
         pass.heldChildren.forEach(child -> entries.put(child.request().id(), new Entry(child.input(), true)));

@@ -187,13 +187,28 @@ final class Pass {
                 : setup.outbox.createOrder(
                         order,
                         application.deriveWakeTimestamp(order.timestamp(), durationMillis, request.request.id()));
-        if (request.original != null) {
-            Order lastOrder = request.original.lastOrder;
+        Order lastOrder = findLastOrder(request, order);
+        if (lastOrder != null) {
             return wakeOrder.isAfter(lastOrder) ? lastOrder : wakeOrder;
         } else if (wakeOrder.epoch() >= setup.epoch) {
             sleeperIds.add(request.request.id());
         }
         return wakeOrder;
+    }
+
+    /**
+     * No sleep outlasts the original's last step. Those of the replacement of an aborted child end in the last
+     * millisecond before the cutover of the first repair that runs it.
+     */
+    private @Nullable Order findLastOrder(RequestRun request, Order predecessor) {
+        long id = request.request.id();
+        if (request.original != null) {
+            return request.original.lastOrder;
+        } else if (findAbortedChild(id) == null) {
+            return null;
+        }
+        long timestamp = RequestIds.addMillis(setup.outbox.getFirstCutoverTimestamp(id), -1);
+        return setup.outbox.createOrder(predecessor, application.deriveWakeTimestamp(timestamp, 0, id));
     }
 
     void pushCall(CallRun call) {

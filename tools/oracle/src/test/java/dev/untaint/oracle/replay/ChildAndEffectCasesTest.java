@@ -244,32 +244,6 @@ class ChildAndEffectCasesTest {
         assertThat(system.getValue("k", "sum")).isEqualTo(Value.of(6));
     }
 
-    @Test
-    void replacementThatWouldSleepAtTheCutoverIsHeld() {
-        system.defineHandler("start", (step, _) -> reply(step.send(Target.of("s", "k", "slow"), encodeText(""), 0)));
-        system.defineHandler(
-                "slow",
-                (step, _) -> {
-                    setNumber(step, "waiting", getNumber(step, "x") + 1);
-                    return new StepEnd.Sleep(60_000);
-                },
-                (step, _) -> {
-                    setNumber(step, "expired", 1);
-                    return reply("");
-                });
-        long forgery = system.runForgery("k", "set", "x=5");
-        system.runCommand("k", "start", "");
-        var child = system.startChild();
-        child.runStep();
-
-        RepairResult result = system.replay(forgery, child.request.id());
-
-        assertThat(result.newChildren()).isEmpty();
-        assertThat(result.heldChildren()).hasSize(1);
-        assertThat(system.getValue("k", "waiting")).isEqualTo(Value.ABSENT);
-        assertThat(system.getValue("k", "expired")).isEqualTo(Value.ABSENT);
-    }
-
     private List<EffectPairing.Status> listStatuses(RepairResult result) {
         return system.effectIds.stream().map(result.effects()::getStatus).toList();
     }

@@ -8,7 +8,6 @@ import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.MemberBatch;
-import dev.untaint.model.replay.DerivedIds;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.store.Table;
 import dev.untaint.oracle.Check;
@@ -25,7 +24,6 @@ import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -62,7 +60,6 @@ final class ReplayInvariant implements Invariant {
             checkPinnedWrites(run, epoch);
             new ConfirmationCheck(run, epoch).check(report);
         }
-        checkReleasedReplacements(run, report);
         for (ClientRequest read : run.finalReads()) {
             ServiceKey target = read.getProgram().target();
             oracle.checkFinalValues(new Key(target.service(), target.key()), OracleAdapter.convertFields(read));
@@ -124,28 +121,6 @@ final class ReplayInvariant implements Invariant {
                                         .noneMatch(child::isRemovedBy))
                         .map(child -> describeChild(
                                 "pending", child.request(), child.request().id(), child.send())));
-    }
-
-    /** The replacement of an aborted child can repeat that child's effects, so no commit may release it. */
-    private static void checkReleasedReplacements(RunRecord run, Consumer<String> report) {
-        Set<Long> replacementIds = new HashSet<>();
-        for (CorrectedHistories.Epoch epoch : run.histories().getEpochs()) {
-            epoch.closure().batches().stream()
-                    .map(batch -> batch.filter(index -> batch.getCause(index) == MemberBatch.ABORTED))
-                    .flatMapToLong(batch -> Arrays.stream(batch.ids()))
-                    .forEach(id -> replacementIds.add(DerivedIds.deriveReplacementId(id)));
-        }
-        Set<Long> flaggedIds = new HashSet<>();
-        run.getDurableState().forEachRecordWithEpoch((durable, _) -> {
-            if (durable.record() instanceof StreamRecord.SendHeld(HeldChild child) && child.isReplacement()) {
-                flaggedIds.add(child.getId());
-            } else if (durable.record() instanceof StreamRecord.SendAdded added
-                    && replacementIds.contains(
-                            Objects.requireNonNull(added.sender().rerun()).originalId())
-                    && !flaggedIds.contains(added.getHeldId())) {
-                report.accept("the replacement " + added.getHeldId() + " is released without a flagged row");
-            }
-        });
     }
 
     /** Compares the children that are held at the end of the repair, with those that were released during it. */
