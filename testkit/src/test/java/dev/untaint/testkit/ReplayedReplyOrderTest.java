@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +77,44 @@ class ReplayedReplyOrderTest {
             assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(id) + "/replayed"))
                     .extracting(row -> row.path("principal").asString() + " " + row.path("response_changed"))
                     .containsExactlyInAnyOrder("ada false", "bob false");
+        }
+    }
+
+    @Test
+    void replyThatDoesNotFitBesideTheCalleesValuesStopsNoRequest(@TempDir Path directory) throws InterruptedException {
+        CommandRef<String, Void> store = CommandRef.of("shop", "store", String.class);
+        List<String> documentNames =
+                IntStream.range(0, 36).mapToObj(index -> "d" + index).toList();
+        Service service = Service.named("shop")
+                .voidCommand(SET_FEE, (context, fee) -> context.set(FEE, fee), PUBLIC)
+                .voidCommand(store, (context, name) -> context.set(Field.string(name), "x".repeat(100_000)), PUBLIC)
+                .command(BOOK, (context, _) -> {
+                    context.add(Field.int64("fees"), context.getOrDefault(FEE, 0L));
+                    return new Quote(
+                            Map.of(),
+                            documentNames.stream()
+                                    .map(name -> context.getOrDefault(Field.string(name), ""))
+                                    .toList());
+                })
+                .command(
+                        SELL,
+                        (context, _) -> context.call(BOOK, "ledger", false) == null ? "" : "ok",
+                        PUBLIC,
+                        RESUBMITTABLE)
+                .build();
+        try (TestCluster cluster = TestCluster.start(directory, service)) {
+            for (String name : documentNames) {
+                cluster.call("ada", store, "ledger", name);
+            }
+            cluster.call("mallory", SET_FEE, "ledger", 99L);
+            cluster.call("ada", SELL, "first", false);
+
+            String id = cluster.repair(RepairRequest.replay(Selector.ofPrincipal("mallory")))
+                    .getId();
+
+            assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(id) + "/replayed"))
+                    .extracting(row -> row.path("principal").asString())
+                    .containsExactly("ada");
         }
     }
 

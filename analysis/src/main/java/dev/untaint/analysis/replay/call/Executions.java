@@ -115,22 +115,15 @@ final class Executions {
             onResult(data, data.original, 0, new ItemResult.Skipped());
             return;
         }
-        CallBinding binding = data.links.binding;
         KeyName key = data.fields.name;
-        TaskItem.RecordedCall recorded = data.original.exists ? describeOriginal(data) : null;
+        TaskItem.RecordedCall recorded = data.original.exists ? describeOriginal(data, true) : null;
         TaskItem.Predictions predictions = reruns ? Predictor.createPredictions(scope.context, data, askedReads) : null;
         boolean mayBeLink = predictions != null && !predictions.values().isEmpty();
-        byte[] item = scope.fields.encode(
-                TaskItem.CODEC,
-                new TaskItem.RunCall(
-                        data.origin.request(),
-                        data.call.path,
-                        key.service(),
-                        key.key(),
-                        data.origin.handler(),
-                        binding != null && binding.queryExpected(),
-                        recorded,
-                        predictions));
+        byte[] item = encodeRun(data, recorded, predictions);
+        if (item.length > TaskItem.MAX_BYTES && recorded != null) {
+            // Without the caller's copy of the reply, its digest still accepts an output in the recorded order.
+            item = encodeRun(data, describeOriginal(data, false), predictions);
+        }
         Original original = data.original;
         long replyDigest = getReplyDigest(data);
         data.executing = true;
@@ -165,6 +158,23 @@ final class Executions {
         }
     }
 
+    private byte[] encodeRun(
+            CallData data, TaskItem.@Nullable RecordedCall recorded, TaskItem.@Nullable Predictions predictions) {
+        CallBinding binding = data.links.binding;
+        KeyName key = data.fields.name;
+        return scope.fields.encode(
+                TaskItem.CODEC,
+                new TaskItem.RunCall(
+                        data.origin.request(),
+                        data.call.path,
+                        key.service(),
+                        key.key(),
+                        data.origin.handler(),
+                        binding != null && binding.queryExpected(),
+                        recorded,
+                        predictions));
+    }
+
     @SuppressWarnings("ReferenceEquality")
     private void onResult(CallData data, Original original, long replyDigest, ItemResult result) {
         data.executing = false;
@@ -197,7 +207,7 @@ final class Executions {
         return data.links.binding == null ? 0 : data.links.binding.originalReplyDigest();
     }
 
-    private TaskItem.RecordedCall describeOriginal(CallData data) {
+    private TaskItem.RecordedCall describeOriginal(CallData data, boolean includesReply) {
         Original original = data.original;
         List<TaskItem.OriginalStep> steps = new ArrayList<>(original.steps.size());
         Map<Integer, List<TaskItem.FurtherRead>> furtherReads = data.furtherReads.isEmpty()
@@ -244,7 +254,7 @@ final class Executions {
                 Objects.requireNonNull(input),
                 steps,
                 last.callOutcome(),
-                last.output() != null || data.links.binding == null
+                last.output() != null || data.links.binding == null || !includesReply
                         ? last.output()
                         : data.links.binding.originalReply(),
                 getReplyDigest(data),
