@@ -4,6 +4,7 @@ import static dev.untaint.shard.FakeService.createCall;
 import static dev.untaint.shard.FakeService.createReturn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
@@ -279,6 +280,27 @@ class CutoverTest extends ShardFixture {
         advance(100);
         assertThat(group.statuses.getLast().error()).contains("has version 3, expected 2");
         assertThat(group.summary.finishedEpoch()).isZero();
+    }
+
+    /** The settlement is what {@code done} waits for. It precedes the sweep of a large feed. */
+    @Test
+    @ExpectedFailure(message = "the settlements despite an unexpected version")
+    void unexpectedVersionInALargeFeedPreventsTheSettlement() {
+        options = options.withFeedMemoryBytes(10_000);
+        crashAndRestart();
+        group.stage(createCompensation("k", 100));
+        submit("k", "increment");
+
+        fenceAndCommit();
+        group.completeFeed();
+        advance(100);
+        advance(100);
+
+        assertThat(group.statuses.getLast().error()).contains("has version 4, expected 2");
+        assertThat(group.statuses)
+                .map(StreamMessage.ShardStatus::settlement)
+                .as("the settlements despite an unexpected version")
+                .containsOnlyNulls();
     }
 
     @Test

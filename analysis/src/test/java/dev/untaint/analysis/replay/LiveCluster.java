@@ -159,6 +159,9 @@ final class LiveCluster {
     int epoch;
     long nowMillis = Ids.START_MILLIS + 100_000;
 
+    /** For live steps. A replay has the default limits. */
+    Limits limits = Limits.DEFAULTS;
+
     private final SplittableRandom random;
     private final Map<List<String>, StoredKey> keys = new HashMap<>();
     private final List<Call> runnable = new ArrayList<>();
@@ -328,7 +331,7 @@ final class LiveCluster {
                 getKey(call.target.service(), call.target.key()),
                 call,
                 new StepParameters(
-                        Limits.DEFAULTS,
+                        limits,
                         code,
                         StepParameters.Mode.COMMAND,
                         nowMillis,

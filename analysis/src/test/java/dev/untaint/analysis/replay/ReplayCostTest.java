@@ -3,6 +3,7 @@ package dev.untaint.analysis.replay;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.ReplayProgress;
@@ -65,6 +66,29 @@ class ReplayCostTest extends ReplayEngineTestBase {
         assertEquals(new Value.Int(eventCount + 1), getValue("events"));
         // This history has no stored summaries, so the counter's own summary reads each event once.
         assertTrue(accessCount.get() < eventCount + 500, () -> accessCount + " reads");
+    }
+
+    @Test
+    @ExpectedFailure(message = "reads of the history")
+    void newGetOfAHotCounterDoesNotFoldIt() {
+        int eventCount = 2_000;
+        defineQuota(1_000_000);
+        define("copyIfRateIsRight", step -> {
+            if (getNumber(step, "rate") == 80) {
+                step.put("copy", step.get("events"));
+            }
+            return DONE;
+        });
+        run("mallory", "countEvent");
+        IntStream.range(0, eventCount).forEach(_ -> run("ada", "countEvent"));
+        run("ada", "copyIfRateIsRight");
+        var accessCount = new AtomicLong();
+        cluster.accessCount = accessCount;
+
+        replay();
+
+        assertEquals(new Value.Int(eventCount), getValue("copy"));
+        assertTrue(accessCount.get() < eventCount + 500, () -> accessCount + " reads of the history");
     }
 
     /** No record has the threshold. A delayed add is placed after the new calls that follow it have been checked. */

@@ -521,8 +521,7 @@ class ReplayEngineTest extends ReplayEngineTestBase {
         }
     }
 
-    private static StreamRecord.Step replacePairedEmits(
-            StreamRecord.Step step, List<StepDetails.PairedEmit> pairedEmits) {
+    static StreamRecord.Step replacePairedEmits(StreamRecord.Step step, List<StepDetails.PairedEmit> pairedEmits) {
         StepDetails details = step.details();
         return new StreamRecord.Step(
                 step.request(),

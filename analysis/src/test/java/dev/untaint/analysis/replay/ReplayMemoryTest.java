@@ -3,6 +3,7 @@ package dev.untaint.analysis.replay;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.RepairKind;
@@ -87,6 +88,30 @@ class ReplayMemoryTest extends ReplayEngineTestBase {
         replayWithout(forgedId);
 
         assertEquals(Value.ABSENT, getValue("limit"));
+        assertEquals(80, ((Value.Bytes) getValue("page")).value()[0]);
+    }
+
+    @Test
+    @ExpectedFailure(message = "exceeds the tracer's memory budget")
+    void spillsTheValuesOfEarlierReplaysInAFieldThatItChanges() {
+        define("writePage", step -> {
+            byte[] page = new byte[CONTENT_BYTES];
+            page[0] = (byte) getNumber(step, "rate");
+            step.put("page", new Value.Bytes(page));
+            return DONE;
+        });
+        define("forgePage", step -> {
+            step.put("page", new Value.Int(7));
+            return DONE;
+        });
+        IntStream.range(0, REQUEST_COUNT).forEach(_ -> run("ada", "writePage"));
+        long forgedId = run("eve", "forgePage");
+        budget = new MemoryBudget(1 << 28);
+        replay().close();
+        createBudget();
+
+        replayWithout(forgedId);
+
         assertEquals(80, ((Value.Bytes) getValue("page")).value()[0]);
     }
 

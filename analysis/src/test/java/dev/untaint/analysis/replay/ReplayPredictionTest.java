@@ -2,6 +2,7 @@ package dev.untaint.analysis.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.StopReason;
@@ -48,6 +49,33 @@ class ReplayPredictionTest extends ReplayCaseTestBase {
         replay();
 
         assertThat(results).containsOnly(true);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the limits that the handler has seen")
+    void handlerNeverSeesAPresentFieldOfALargeKeyAsAbsent() {
+        List<Long> seenLimits = new ArrayList<>();
+        define("addPart", (step, locals) -> {
+            step.put("part" + locals.input, LARGE_VALUE);
+            return DONE;
+        });
+        define("pay", (step, _) -> {
+            if (getNumber(step, "flag") == 0) {
+                sumFields(step, 40);
+                seenLimits.add(getNumber(step, "limit"));
+            }
+            return DONE;
+        });
+        IntStream.range(0, 4).forEach(index -> run("k", "addPart", Integer.toString(index)));
+        run("k", "set", "limit=5");
+        forge("k", "set", "flag=1");
+        run("k", "pay", "");
+        limits = EngineLimits.create(1 << 28);
+
+        replay();
+
+        assertThat(seenLimits).contains(5L);
+        assertThat(seenLimits).as("the limits that the handler has seen").containsOnly(5L);
     }
 
     /** The first run of "fill" has the predicted reply 0, and only its callee's rerun shows that to be wrong. */
