@@ -112,7 +112,9 @@ final class CallEvaluator {
         Removal removal = scope.requests.findRemoval(data.call.requestId);
         boolean isRunning =
                 removal != null && removal.pass() > 0 && data.call.path.isEmpty() && !data.original.hasEnded();
-        if (isRunning || data.links.obstacle == StopReason.STILL_RUNNING) {
+        // Without that obstacle, the RequestTable takes the consequence out of R again.
+        boolean hasRegainedCause = data.links.obstacle == StopReason.CAUSE_CHANGED && data.revokedCause == null;
+        if (isRunning || hasRegainedCause || data.links.obstacle == StopReason.STILL_RUNNING) {
             setObstacle(data, isRunning ? StopReason.STILL_RUNNING : null);
         }
     }

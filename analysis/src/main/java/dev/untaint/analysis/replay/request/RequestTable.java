@@ -40,6 +40,22 @@ public final class RequestTable {
 
         /** That of its {@link EngineMessage.Sleeping}, or 0. */
         long wakeTimestamp;
+
+        boolean hasObstacle(StopReason reason) {
+            return obstacleCounts != null && obstacleCounts[reason.ordinal()] > 0;
+        }
+
+        /**
+         * The join of a consequence holds only while its root reports the lost emit, or has not ended. A later pass can
+         * have that emit again, if the steps of a stopped request had changed it. A stopped consequence has no steps,
+         * so the passes so far are the same without its join.
+         */
+        boolean hasValidJoin() {
+            return join != null
+                    && (join.stopReason() != StopReason.CAUSE_CHANGED
+                            || hasObstacle(StopReason.CAUSE_CHANGED)
+                            || hasObstacle(StopReason.STILL_RUNNING));
+        }
     }
 
     public final EmitTable emits;
@@ -137,7 +153,7 @@ public final class RequestTable {
     /** Returns whether the request is removed even if it is sent. */
     public boolean isExcluded(long requestId) {
         Status status = statuses.get(requestId);
-        return (status != null && (status.join != null || (status.sent != null && status.sent.isSelected())))
+        return (status != null && (status.hasValidJoin() || (status.sent != null && status.sent.isSelected())))
                 || isExcludedEarlier(requestId);
     }
 
@@ -151,7 +167,7 @@ public final class RequestTable {
         Status status = statuses.get(requestId);
         if (status == null || isSentOnlyByEarlierPass(requestId, status)) {
             return null;
-        } else if (status.join != null) {
+        } else if (status.join != null && status.hasValidJoin()) {
             return status.join.cause() == MemberBatch.STOPPED && hasObstacle(requestId, StopReason.STILL_RUNNING)
                     ? new Removal(MemberBatch.ABORTED, StopReason.STILL_RUNNING, status.join.pass())
                     : status.join;
@@ -233,7 +249,7 @@ public final class RequestTable {
 
     public boolean hasObstacle(long requestId, StopReason reason) {
         Status status = statuses.get(requestId);
-        return status != null && status.obstacleCounts != null && status.obstacleCounts[reason.ordinal()] > 0;
+        return status != null && status.hasObstacle(reason);
     }
 
     /** Returns whether the request's calls must be evaluated. */
