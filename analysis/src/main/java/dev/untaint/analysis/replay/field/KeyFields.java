@@ -258,11 +258,23 @@ public final class KeyFields {
         boolean isScan = accesses.writtenBeforeScan() != null;
         for (String field : isScan ? fields.keySet() : accesses.fields().keySet()) {
             FieldState state = fields.get(field);
-            if (state != null && state.isUncertainBefore(placed.site())) {
+            if (state != null
+                    && (state.isUncertainBefore(placed.site())
+                            || awaitsOwnOperation(state, placed.site(), accesses.findAccess(field)))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether {@code access} observes the result of its own operation, which no executor has evaluated. */
+    private boolean awaitsOwnOperation(FieldState state, StepSite site, @Nullable Access access) {
+        if (!Access.hasPart(access, Access.Apply.class) && !Access.hasPart(access, Access.DerivedRead.class)) {
+            return false;
+        }
+        DirtyValue dirty = findDirtyValue(state.name, site);
+        Value recorded = dirty == null ? getRecordedValue(state.name, site) : dirty.recorded();
+        return new AccessResult(state, recorded, dirty, access).undecided;
     }
 
     private boolean seesDifference(
