@@ -16,10 +16,7 @@ class InvalidCallTest extends ReplayEngineTestBase {
     void isNotEvaluatedAgainWhileItAwaitsACallee() {
         defineSlowQuery("readMallory", "s0", "k", 14);
         defineSlowQuery("readEve", "s1", "first", 2);
-        define("ignoreRate", step -> {
-            step.get("rate");
-            return DONE;
-        });
+        defineIgnoreRate();
         define(
                 "settle",
                 _ -> call("s1", "first", "ignoreRate"),
@@ -45,6 +42,47 @@ class InvalidCallTest extends ReplayEngineTestBase {
         replay().close();
 
         // The original and the base of "settle" both match a missing reply of the slow call, and write other totals.
+        TestRepair repair = replayWithoutEve();
+
+        assertEquals(new Value.Int(80), cluster.getKey("s0", "order").getValue("total"));
+        assertEquals(0, repair.unfinishedCallCount);
+    }
+
+    @Test
+    void doesNotAlternateBetweenOriginalAndBaseWhileItAwaitsACallee() {
+        defineSlowQuery("readMallory", "s0", "k", 14);
+        define("readRate", step -> new StepResult.Return(new byte[] {(byte) getNumber(step, "rate")}));
+        define(
+                "settle",
+                _ -> call("s0", "order", "ignoreRate"),
+                _ -> call("s1", "slow", "readMallory"),
+                step -> call("s0", "order", step.getCallOutputs().getFirst().body()[0] == 99 ? "query" : "readRate"),
+                step -> {
+                    step.put(
+                            "total",
+                            new Value.Int(step.getCallOutputs().getFirst().body()[0]));
+                    return DONE;
+                });
+        defineIgnoreRate();
+        runOnKey("eve", "s0", "order", "forge");
+        runOnKey("ada", "s0", "order", "settle");
+        replay().close();
+
+        // The original and the base both match a missing reply of the slow call, and then call different handlers.
+        TestRepair repair = replayWithoutEve();
+
+        assertEquals(new Value.Int(0), cluster.getKey("s0", "order").getValue("total"));
+        assertEquals(0, repair.unfinishedCallCount);
+    }
+
+    private void defineIgnoreRate() {
+        define("ignoreRate", step -> {
+            step.get("rate");
+            return DONE;
+        });
+    }
+
+    private TestRepair replayWithoutEve() {
         var repair = new TestRepair(
                 cluster,
                 random,
@@ -54,9 +92,7 @@ class InvalidCallTest extends ReplayEngineTestBase {
                 EngineLimits.create(budget.getMaxBytes()),
                 budget);
         repair.commit();
-
-        assertEquals(new Value.Int(80), cluster.getKey("s0", "order").getValue("total"));
-        assertEquals(0, repair.unfinishedCallCount);
+        return repair;
     }
 
     /** Defines a handler that returns the key's rate through {@code depth} nested calls. */

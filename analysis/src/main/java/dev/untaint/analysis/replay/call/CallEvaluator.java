@@ -289,7 +289,10 @@ final class CallEvaluator {
         StepWalk walk = original;
         CallExecution base = data.findBaseExecution();
         data.difference = base == null || data.difference == null ? original.difference : data.difference;
-        if (walk.result == StepWalk.Result.DIFFERENT && base != null && (hasObstacle || isBaseCheckable(data, base))) {
+        if (walk.result == StepWalk.Result.DIFFERENT
+                && base != null
+                && !original.awaitsReplyBeforeBranch(base)
+                && (hasObstacle || isBaseCheckable(data, base))) {
             walk = new StepWalk(context, data, base, original.validCount);
             data.difference = walk.difference;
         }

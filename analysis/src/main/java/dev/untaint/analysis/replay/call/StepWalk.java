@@ -178,6 +178,27 @@ final class StepWalk {
                 : differ(Difference.Kind.TIME, Ids.NONE);
     }
 
+    /**
+     * Returns whether {@code other} makes other calls than the valid steps, which have an unchecked reply. Only that
+     * reply tells which execution is valid. Choosing {@code other} before it would retract the callee whose report has
+     * ended this walk, so the call would alternate between the two.
+     */
+    boolean awaitsReplyBeforeBranch(CallExecution other) {
+        boolean hasUncheckedReply = false;
+        for (int index = 0; index < Math.min(validCount, other.steps().size()); index++) {
+            List<OutgoingCall> calls = steps.get(index).calls();
+            if (hasUncheckedReply
+                    && !OpComparison.matchAll(
+                            calls,
+                            other.steps().get(index).calls(),
+                            (left, right) -> left.calleeId() == right.calleeId())) {
+                return true;
+            }
+            hasUncheckedReply |= calls.stream().anyMatch(call -> !call.rejected() && findReport(data, call) == null);
+        }
+        return false;
+    }
+
     /** Returns that of the first step that is not placed. */
     StepOrder getNextOrder() {
         return schedule.orders.get(validCount);
