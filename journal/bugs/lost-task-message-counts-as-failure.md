@@ -11,4 +11,4 @@
 **Not changed.** Three changes of the owner during one task still refuse the repair, also if they are graceful, or if the task never arrived. The operator then starts it again.
 A handler that calls `System.exit` also releases the stream, through the shutdown hook, and one that halts its process may leave no acknowledgement. So neither a release nor a missing acknowledgement shows that the task is harmless.
 
-**Test.** `HeapShortageTest.taskThatIsLostInTransitIsNoFailureOfItsShard`.
+**Test.** `HeapShortageTest.taskThatIsLostInTransitIsNoFailureOfItsShard`. `gracefulRestartsDuringOneTaskAreNoFailuresOfItsShard` is expected to fail.

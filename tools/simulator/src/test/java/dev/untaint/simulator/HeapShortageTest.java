@@ -7,6 +7,7 @@ import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.Repair;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.selector.Selector;
@@ -91,6 +92,39 @@ class HeapShortageTest {
 
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
         scenario.assertPromisesHold();
+    }
+
+    @Test
+    @ExpectedFailure(message = "has failed 3 times")
+    void gracefulRestartsDuringOneTaskAreNoFailuresOfItsShard() {
+        scenario.runCommand(FORGER, A, Scenario.set(99));
+        scenario.runCommand(USER, A, Scenario.GET, Scenario.add(1));
+        scenario.runFor(10);
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(
+                        RepairKind.REPLAY,
+                        now -> new Selector(FORGER, 0, now, null, null),
+                        0,
+                        List.of(),
+                        true,
+                        _ -> {});
+        for (int count = 0; count < 3; count++) {
+            var results = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.TaskResult);
+            results.waitForMessage();
+            var instance = scenario.getShard(A).getNewestInstance();
+            instance.process().executeAfter(0, () -> instance.host().stop(instance.process()::crash));
+            scenario.waitUntil("the process has stopped", instance.process()::isCrashed);
+            results.discard();
+            scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+        }
+        scenario.runFor(10_000);
+
+        assertThat(scenario.getCluster().getDurableState().getRepairs())
+                .singleElement()
+                .extracting(Repair::state)
+                .satisfies(state -> assertThat(state.toString()).doesNotContain("has failed"));
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
     }
 
     private void assertRepairResumes(RepairKind kind) {
