@@ -10,3 +10,5 @@ The usual reason, `record_incomplete`, is provisional: the pass is repeated when
 **Fix.** `Passes` also repeats the pass for a late record if the reason concerns the code.
 
 **Test.** `RecordVisibilityTest.lateRecordOfACalleeRefutesThatItsCodeIsUnreproducible`, for both reasons.
+
+The simulator also found it, with `--all-repairs --causes --leader-changes`: seed 841001525 fails on 52871b0e, and passes there with this change alone.
