@@ -131,6 +131,11 @@ public final class Recovery {
             return;
         }
         if (fetched.page() instanceof StreamPage.Records page && page.lastPosition() <= position) {
+            if (endPosition == UNKNOWN_END_POSITION) {
+                // The prefetch has caught up and polls. The time until the copy's next record is no latency.
+                resendTimeoutMillis = MIN_RESEND_MILLIS;
+                requestMillis = resendMillis;
+            }
             return;
         }
         // A base page may restart the recovery, which sends the next fetch at once.

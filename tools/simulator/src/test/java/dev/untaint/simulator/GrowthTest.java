@@ -33,6 +33,7 @@ import dev.untaint.simulator.workload.GrowthWorkload;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -270,6 +271,41 @@ class GrowthTest {
         submitCommand(new MetadataCommand.CancelLayoutChange());
         scenario.waitUntil("the split is cancelled", () -> !durableState.hasTransfer());
         assertThat(scenario.waitForOutcome(longCall)).isEqualTo(Outcome.OK);
+    }
+
+    /** The stream is idle for seconds between two records. */
+    @Test
+    void splitOfARarelyWrittenShardNamesTheNewShardOnlyIfThatIsDown() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        ShardNode newShard = submitSplit();
+        List<String> waits = new ArrayList<>();
+        for (int callIndex = 0; callIndex < 8; callIndex++) {
+            scenario.startCommand(USER, findKeyOfNewShard(), add(1), new Instruction.Sleep(9_000), add(1));
+            for (int sampleIndex = 0; sampleIndex < 30; sampleIndex++) {
+                scenario.runFor(100);
+                waits.add(getLayoutWait());
+            }
+        }
+
+        assertThat(waits.stream()
+                        .dropWhile(wait -> !wait.equals("the handover"))
+                        .distinct())
+                .anyMatch(wait -> wait.startsWith("running calls"))
+                .doesNotContain("the new shard");
+        scenario.waitUntil("a handover starts", durableState::isHandingOver);
+        scenario.waitUntil("the handover is aborted", () -> !durableState.isHandingOver());
+        newShard.getProcess().crash();
+        scenario.runFor(2_000);
+        assertThat(getLayoutWait()).isEqualTo("the new shard");
+    }
+
+    private String getLayoutWait() {
+        return scenario.getCluster()
+                .getMetadataLog()
+                .findLeader()
+                .getStateMachine()
+                .getLayoutStatus()
+                .waitingFor();
     }
 
     @Test
