@@ -103,7 +103,7 @@ public final class ClusterFileWatcher implements AutoCloseable {
     }
 
     /** Returns attributes that differ between two versions of the file; empty if it is missing. */
-    private static List<@Nullable Object> readVersion(Path file) {
+    public static List<@Nullable Object> readVersion(Path file) {
         try {
             BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
             return Arrays.asList(attributes.fileKey(), attributes.lastModifiedTime(), attributes.size());

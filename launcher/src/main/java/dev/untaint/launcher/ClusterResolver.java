@@ -38,7 +38,10 @@ final class ClusterResolver implements InetAddressResolver {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name("host-name-lookup").factory());
 
-    /** The caller adds and removes the cluster's hosts in the concurrent map {@code addressesByHost}. */
+    /**
+     * The caller adds and removes the cluster's hosts in the concurrent map {@code addressesByHost}. A host with an
+     * empty list gets its addresses from its first successful lookup.
+     */
     ClusterResolver(InetAddressResolver delegate, Map<String, List<InetAddress>> addressesByHost) {
         this.delegate = delegate;
         this.addressesByHost = addressesByHost;
@@ -51,6 +54,9 @@ final class ClusterResolver implements InetAddressResolver {
         List<InetAddress> knownAddresses = addressesByHost.get(host);
         if (knownAddresses == null) {
             return delegate.lookupByName(host, policy);
+        }
+        if (knownAddresses.isEmpty()) {
+            return resolveHost(host, policy).stream();
         }
         Future<List<InetAddress>> refresh = refreshesByHost.compute(
                 host,

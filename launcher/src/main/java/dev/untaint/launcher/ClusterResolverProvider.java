@@ -17,15 +17,17 @@ public final class ClusterResolverProvider extends InetAddressResolverProvider {
     /** Resolves a host of the cluster, which the JVM may have cached before, and returns whether it has an address. */
     static boolean addHost(String host) {
         try {
-            ADDRESSES_BY_HOST.putIfAbsent(host, List.of(InetAddress.getAllByName(host)));
+            ADDRESSES_BY_HOST.replace(host, List.of(), List.of(InetAddress.getAllByName(host)));
             return true;
         } catch (UnknownHostException _) {
             return false;
         }
     }
 
-    static void retainHosts(Set<String> hosts) {
+    /** Makes no lookup, so it does not block. */
+    static void setHosts(Set<String> hosts) {
         ADDRESSES_BY_HOST.keySet().retainAll(hosts);
+        hosts.forEach(host -> ADDRESSES_BY_HOST.putIfAbsent(host, List.of()));
     }
 
     /** The JVM uses only the first provider, so this one delegates to the application's, if there is one. */

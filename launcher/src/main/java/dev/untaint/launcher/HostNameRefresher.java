@@ -1,16 +1,19 @@
 package dev.untaint.launcher;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ClusterFileWatcher;
 import dev.untaint.config.InvalidConfigException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,17 +53,22 @@ final class HostNameRefresher {
         round++;
     }
 
-    private void runRounds(Path clusterFile) {
+    /** Runs a round each minute and after each change of {@code clusterFile}, until the thread is interrupted. */
+    void runRounds(Path clusterFile) {
         try {
             while (true) {
+                List<@Nullable Object> fileVersion = ClusterFileWatcher.readVersion(clusterFile);
                 try {
                     Set<String> hosts = listHosts(ClusterFile.read(clusterFile));
-                    ClusterResolverProvider.retainHosts(hosts);
+                    ClusterResolverProvider.setHosts(hosts);
                     runRound(hosts);
                 } catch (InvalidConfigException e) {
                     LOG.debug("Cannot list the hosts of {}", clusterFile, e);
                 }
-                Thread.sleep(ROUND_INTERVAL);
+                long pollCount = ROUND_INTERVAL.dividedBy(ClusterFileWatcher.POLL_INTERVAL);
+                do {
+                    Thread.sleep(ClusterFileWatcher.POLL_INTERVAL);
+                } while (--pollCount > 0 && fileVersion.equals(ClusterFileWatcher.readVersion(clusterFile)));
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Timeout;
 class ClusterResolverTest {
     private final FakeResolver dns = new FakeResolver();
     private final ClusterResolver resolver = new ClusterResolver(
-            dns, new ConcurrentHashMap<>(Map.of("node", List.of(InetAddress.ofLiteral("127.0.0.2")))));
+            dns,
+            new ConcurrentHashMap<>(Map.of("node", List.of(InetAddress.ofLiteral("127.0.0.2")), "added", List.of())));
 
     @Test
     void hostOfTheClusterKeepsItsAddressWhileALookupHangs() throws UnknownHostException {
@@ -36,6 +37,18 @@ class ClusterResolverTest {
         while (!resolveHost("node").equals("127.0.0.3")) {
             Thread.onSpinWait();
         }
+    }
+
+    @Test
+    void addedHostKeepsTheAddressOfItsFirstSuccessfulLookup() throws UnknownHostException {
+        dns.response = CompletableFuture.completedFuture("");
+        assertThatThrownBy(() -> resolveHost("added")).isInstanceOf(UnknownHostException.class);
+        dns.response = CompletableFuture.completedFuture("127.0.0.4");
+        assertThat(resolveHost("added")).isEqualTo("127.0.0.4");
+
+        dns.response = new CompletableFuture<>();
+
+        assertThat(resolveHost("added")).isEqualTo("127.0.0.4");
     }
 
     @Test

@@ -2,10 +2,18 @@ package dev.untaint.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class HostNameRefresherTest {
     private final List<String> lookups = new ArrayList<>();
@@ -18,6 +26,32 @@ class HostNameRefresherTest {
         lookups.clear();
         refresher.runRound(Set.of("first", "unknown", "added"));
         assertThat(lookups).containsExactlyInAnyOrder("unknown", "added");
+    }
+
+    /** The timeout is below the interval of the periodic rounds. */
+    @Test
+    @Timeout(50)
+    void resolvesAHostAfterTheChangeThatAddsIt(@TempDir Path directory) throws IOException, InterruptedException {
+        Path clusterFile = ClusterDirectory.create(
+                        directory,
+                        ClusterSpec.builder("shop")
+                                .service("ledger", 1)
+                                .settings(Map.of("allow_insecure_network", true))
+                                .hosts(List.of("first.test"), List.of("first.test"))
+                                .build())
+                .getClusterFilePath();
+        BlockingQueue<String> resolvedHosts = new LinkedBlockingQueue<>();
+        Thread thread =
+                Thread.ofPlatform().start(() -> new HostNameRefresher(resolvedHosts::add).runRounds(clusterFile));
+        try {
+            assertThat(resolvedHosts.take()).isEqualTo("first.test");
+
+            Files.writeString(clusterFile, Files.readString(clusterFile).replace("first.test", "second.test"));
+
+            assertThat(resolvedHosts.take()).isEqualTo("second.test");
+        } finally {
+            thread.interrupt();
+        }
     }
 
     @Test
