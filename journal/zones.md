@@ -82,6 +82,7 @@ The first run had the busiest machine, which also extended its leases, so the fi
 In the simulator, with an election after 700 ms, all shards are served within 1.6 s, against 2.0 and 2.1 s.
 
 What remains is the lease, and 0.4 s from the takeovers until the backlog has been served. At about one lost second, a repair must last 3.3 s for a ratio of 0.70.
+`ZoneFailoverTimeTest.shortRepairKeeps70PercentOfTheThroughputIfAZoneIsLost` is expected to fail, with a ratio of 0.5.
 
 | option | result |
 |---|---|

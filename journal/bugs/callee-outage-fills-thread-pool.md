@@ -24,3 +24,5 @@ The command goes on without a thread. The other 100 threads should then suffice 
 A server that keeps to `call` can still fill its pool. The heap of many asynchronous requests was not measured.
 
 **Test.** `SpringServicesTest.respondsWhileSalesWaitForAnOutageOfSellers`. Its servers have 4 threads, and a servlet filter blocks the callee.
+
+**Expected failure.** `EmbeddedAsyncCallTest.blockingCallFreesItsThreadDuringTheOutage`.

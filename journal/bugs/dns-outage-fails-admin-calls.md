@@ -10,3 +10,4 @@
 - **Cost.** If a lookup takes over 250 ms, a moved node is found up to 30 s later.
 - **Left.** An embedded shard's JVM is the application's, and the names of joined processes are in no file. Those connections still wait for the resolver once per name and 30 s.
 - **Test.** `ClusterResolverTest`.
+- **Expected failure.** `EmbeddedDnsTest` shows the embedded shard's lookup. That of a joined process has no test.

@@ -18,3 +18,5 @@ A batch of reconcilers ends the pacer's slice, and a waiting call no longer star
 **Cost.** A process generates about 15 more codecs when it starts. For the same run, `longest_hold_millis` and `calls_held` can now be higher than before, since they count more waits.
 
 **Test.** `ReconcilerHoldTest`. The figures are in [the journal](../reconcilers-and-slow-shards.md).
+
+**Expected failure.** `callOfAKeyWithOneReconcilerDoesNotWaitForThousandsOfOtherKeys`: that call still waits for 1,799 reconcilers, nearly all of earlier calls' keys.

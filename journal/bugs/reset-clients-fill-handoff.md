@@ -20,3 +20,5 @@ With 128 MiB, in one run each, the shard survived 25 s of that load. It answered
 **Still open.** A starved shard holds calls in `HostedShard`, presumably while it has no lease, and so drains the queue at once. Neither the close listener nor the queue's bound reaches those calls, and each retains its connection.
 They run later, although their clients have gone. Before the second fix, a tester found 3,500 to 5,500 of them, and in six runs with resets a command waited from 0 to over 40 s after the load.
 With ordinary closes, the version before the HTTP loop also ran out of heap, in a run of 50 s.
+
+**Expected failure.** `StandbyTest.stalledOwnerDropsTheCallOfAClientThatHasDisconnected`. The simulator has no HTTP, so its client is a calling shard that crashes.

@@ -18,3 +18,5 @@
   - The run without a move was not reproduced. By reading, a standby that fails the CPU test gets no shard, as intended on a saturated machine, and a stall report postpones the failover for up to 60 s.
     A slow owner also goes unnoticed if at least half of its ticks are punctual, since the delay is a median.
   - A log node's `Degradation` still ends without a CPU test.
+
+**Expected failure.** `StandbyTest.leavesAnOwnerWhoseTicksArePunctualBetweenItsStalls`.

@@ -10,3 +10,4 @@
 - **Cost.** A process that starts while an owner or a log group is down can be unready for up to 15 s longer.
 - **Left.** After an outage of 15 s, or if the process opens its home shard because the owner is away at that moment, it is ready while it copies. Only the stop's 45 s protect the peer then.
 - **Tests.** `StandbyTest.copyingProcessStaysUnreadyAcrossAShortFault` and `startingProcessesDoNotWaitForEachOther`.
+- **Expected failure.** `StandbyTest.copyingProcessStaysUnreadyAcrossAnAbsenceOfItsPeer` shows both cases that are left.

@@ -2,6 +2,7 @@ package dev.untaint.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.FeedItem;
@@ -52,6 +53,28 @@ class ReconcilerHoldTest extends PairingFixture {
 
         assertThat(getSteps().stream().map(StreamRecord.Step::handler).takeWhile(name -> !name.equals("increment")))
                 .hasSizeLessThan(5_000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "steps before the call")
+    void callOfAKeyWithOneReconcilerDoesNotWaitForThousandsOfOtherKeys() {
+        int keyCount = 20;
+        List<FeedItem> members = new ArrayList<>(List.of(executePayouts(keyCount, 100)));
+        members.add(execute("small", "payout", "1").createMember());
+        stageAndFence(members.toArray(FeedItem[]::new));
+        IntStream.range(0, keyCount).forEach(index -> submit("k" + index, "increment"));
+        submit("small", "increment");
+        group.commit();
+        finishRepair();
+
+        assertValue("small", 0);
+        assertThat(getSteps().stream()
+                        .takeWhile(step ->
+                                !(step.key().equals("small") && step.handler().equals("increment")))
+                        .filter(step -> step.request().isReconciler())
+                        .count())
+                .as("reconcilers' steps before the call")
+                .isLessThan(1_000);
     }
 
     /** Each check of a waiting call reads the clock. */

@@ -11,11 +11,13 @@ import dev.untaint.model.placement.ShardReport;
 import dev.untaint.protocol.message.PlacementMessage;
 import dev.untaint.protocol.message.Routed;
 import dev.untaint.protocol.message.StreamMessage;
+import dev.untaint.shard.stream.Counter;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,10 +102,7 @@ class StandbyTest {
         ShardNode owner = run.getOwner(key);
         ShardNode standby = run.getStandby(key);
         run.stopGracefully(standby);
-        run.scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.Fetch
-                && envelope.sender() == standby.getNodeId()
-                && envelope.toSentMessage() instanceof Routed routed
-                && routed.senderId() == run.getShard(key).id());
+        holdFetches(run, standby, key);
         standby.restart(SimulatedStore.Recovery.WIPED);
         run.sendCommands(4_000);
 
@@ -130,6 +129,43 @@ class StandbyTest {
 
         assertThat(run.getRole(standby, key)).isEqualTo(ShardReport.Role.CATCHING_UP);
         assertThat(standby.getNewestInstance().host().findReadinessError()).isPresent();
+    }
+
+    /** The peer is absent briefly at the start of the process, or later for longer than 15 s. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @ExpectedFailure(message = "readiness error while copying")
+    void copyingProcessStaysUnreadyAcrossAnAbsenceOfItsPeer(boolean isAbsentAtStart) {
+        var run = new AvailabilityRun(1, 2);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+        ShardNode standby = run.getStandby(key);
+        run.stopGracefully(standby);
+        holdFetches(run, standby, key);
+        if (isAbsentAtStart) {
+            owner.getProcess().pause();
+            run.sendCommands(3_000);
+        }
+        standby.restart(SimulatedStore.Recovery.WIPED);
+        run.sendCommands(4_000);
+        if (!isAbsentAtStart) {
+            owner.getProcess().pause();
+            run.sendCommands(18_000);
+        }
+        owner.getProcess().resume();
+        run.sendCommands(8_000);
+
+        assertThat(run.getRole(standby, key)).isEqualTo(ShardReport.Role.CATCHING_UP);
+        assertThat(standby.getNewestInstance().host().findReadinessError())
+                .as("readiness error while copying")
+                .isPresent();
+    }
+
+    private static void holdFetches(AvailabilityRun run, ShardNode node, ServiceKey key) {
+        run.scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.Fetch
+                && envelope.sender() == node.getNodeId()
+                && envelope.toSentMessage() instanceof Routed routed
+                && routed.senderId() == run.getShard(key).id());
     }
 
     /** Each takes its shard over from a process that ends, and then copies the other's. */
@@ -299,6 +335,57 @@ class StandbyTest {
         owner.getProcess().slowDown(periodMillis, false);
 
         run.assertTakeover(key, owner, 10 * periodMillis);
+    }
+
+    @Test
+    @ExpectedFailure(message = "owner after the stalls")
+    void leavesAnOwnerWhoseTicksArePunctualBetweenItsStalls() {
+        var run = new AvailabilityRun(1, 3);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+
+        for (int stallIndex = 0; stallIndex < 30; stallIndex++) {
+            Runnable endStall = owner.getProcess().slowDown(1_030, false);
+            run.sendCommands(1_000);
+            run.scenario.runFor(10);
+            endStall.run();
+            run.scenario.runFor(200);
+        }
+
+        assertThat(run.getOwner(key)).as("owner after the stalls").isNotEqualTo(owner);
+    }
+
+    /** The client is a caller whose connection closes before the owner has read its call. */
+    @Test
+    @ExpectedFailure(message = "calls after the client has disconnected")
+    void stalledOwnerDropsTheCallOfAClientThatHasDisconnected() {
+        var run = new AvailabilityRun(1, 2);
+        ServiceKey key = run.keys.getFirst();
+        ShardNode owner = run.getOwner(key);
+        run.scenario.runFor(200);
+        Scenario.Hold renewals = run.scenario.holdMessages(envelope ->
+                envelope.receiver() == owner.getNodeId() && envelope.message() instanceof StreamMessage.AppendAck);
+        owner.getProcess().pause();
+        run.scenario.runFor(20);
+        long callCountBefore = countCalls(owner);
+        run.scenario.startQuery(Scenario.A, Scenario.call(Program.createQuery(key, GET)));
+        run.scenario.runFor(20);
+        run.scenario.getShard(Scenario.A).getProcess().crash();
+        run.scenario.runFor(1_000);
+
+        owner.getProcess().resume();
+        run.scenario.runFor(20);
+        assertThat(countCalls(owner)).as("calls without a lease").isEqualTo(callCountBefore);
+        renewals.release();
+        run.scenario.runFor(2_000);
+
+        assertThat(countCalls(owner))
+                .as("calls after the client has disconnected")
+                .isEqualTo(callCountBefore);
+    }
+
+    private static long countCalls(ShardNode node) {
+        return node.getNewestInstance().shard().getMetrics().counters().getOrDefault(Counter.CALLS, 0L);
     }
 
     /** As on a saturated cluster, no standby would get more CPU time than its owner. */

@@ -7,6 +7,7 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.protocol.environment.Leases;
 import dev.untaint.shard.stream.ShardOptions;
@@ -99,11 +100,7 @@ class ZoneFailoverTimeTest {
         Scenario scenario = startScenario(30);
         Cluster cluster = scenario.getCluster();
         int zone = getLeaderZone(cluster);
-        List<ServiceKey> callers = IntStream.range(0, 100)
-                .mapToObj(index -> new ServiceKey("s0", "k" + index))
-                .filter(key -> ClusterOptions.getZone(scenario.getShard(key).getNodeId()) != zone)
-                .limit(CALLER_COUNT)
-                .toList();
+        List<ServiceKey> callers = findCallersOutside(scenario, zone);
 
         loseZone(scenario, zone, true);
         sendRequests(scenario, callers, 400);
@@ -111,6 +108,49 @@ class ZoneFailoverTimeTest {
         commands.forEach(scenario::waitForOutcome);
 
         assertThat(commands).filteredOn(command -> !command.isAcknowledged()).isEmpty();
+    }
+
+    @Test
+    void shortRepairKeeps70PercentOfTheThroughput() {
+        assertThat(measureThroughputRatioInRepair(false)).isGreaterThanOrEqualTo(0.7);
+    }
+
+    @Test
+    @ExpectedFailure(message = "throughput ratio")
+    void shortRepairKeeps70PercentOfTheThroughputIfAZoneIsLost() {
+        assertThat(measureThroughputRatioInRepair(true)).as("throughput ratio").isGreaterThanOrEqualTo(0.7);
+    }
+
+    /** Returns the share of a repair's concurrent commands that are acknowledged within about 200 ms. */
+    private double measureThroughputRatioInRepair(boolean losesZone) {
+        Scenario scenario = startScenario(6);
+        Cluster cluster = scenario.getCluster();
+        int zone = getLeaderZone(cluster);
+        List<ServiceKey> callers = findCallersOutside(scenario, zone);
+        scenario.runCommand(Scenario.FORGER, A, add(100));
+        scenario.startRepair();
+        if (losesZone) {
+            loseZone(scenario, zone, true);
+        }
+        int commandCount = 0;
+        long punctualCount = 0;
+        while (cluster.getDurableState().getDoneEpoch() == 0) {
+            assertThat(commandCount).as("commands before the repair is done").isLessThan(1_000);
+            List<ClientRequest> commands = sendRequests(scenario, callers, 4 * STEP_MILLIS);
+            scenario.runFor(160);
+            commandCount += commands.size();
+            punctualCount +=
+                    commands.stream().filter(ClientRequest::isAcknowledged).count();
+        }
+        return (double) punctualCount / commandCount;
+    }
+
+    private static List<ServiceKey> findCallersOutside(Scenario scenario, int zone) {
+        return IntStream.range(0, 100)
+                .mapToObj(index -> new ServiceKey("s0", "k" + index))
+                .filter(key -> ClusterOptions.getZone(scenario.getShard(key).getNodeId()) != zone)
+                .limit(CALLER_COUNT)
+                .toList();
     }
 
     /** Returns the commands. */
