@@ -11,11 +11,14 @@ import static dev.untaint.simulator.Scenario.set;
 import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
@@ -188,6 +191,31 @@ class AbortedEffectsTest {
         assertThat(scenario.listDeliveredPayloads()).containsExactly("1");
         assertThat(scenario.listDurableRecords(OTHER, StreamRecord.EmitHeld.class))
                 .hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the payouts after the commit's release")
+    void commitRepeatsNoEffectOfAReplacementsSleepingChild() {
+        var sleep = new Instruction.Sleep(8_000);
+        Instruction send = createSend(createCommand(OTHER, createEmit(1), sleep));
+        sendChild(createCommand(B, send, new Instruction.AtLeast(Scenario.FIELD, 1, true), sleep));
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("1");
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        administrator.setReleaseProbability(1);
+
+        administrator.createRepair(
+                RepairKind.REPLAY,
+                nowMillis -> new Selector(FORGER, 0, nowMillis, null, null),
+                0,
+                List.of(),
+                false,
+                id -> administrator.submitAfter(0, administrator.createApply(id, Long.MAX_VALUE)));
+        scenario.waitForDone();
+        scenario.runFor(1_000);
+
+        assertThat(scenario.listDeliveredPayloads())
+                .as("the payouts after the commit's release")
+                .containsExactly("1");
     }
 
     private static Instruction createEmit(long payload) {
