@@ -9,8 +9,8 @@
   <artifactId>untaint-testkit</artifactId>
   <description>An in-process cluster for tests.</description>
   <properties>
-    <!-- Its tests mostly wait for leases and elections. One JVM on 2 cores, and four on 32. -->
-    <forkCount>0.125C</forkCount>
+    <!-- Its tests mostly wait for leases and elections. One JVM on 2 cores, and six on 32. -->
+    <forkCount>0.1875C</forkCount>
   </properties>
   <dependencies>
     <dependency>
