@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.untaint</groupId>
   <artifactId>untaint-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Untaint</name>
   <description>Undoes malicious requests, and all they contaminated, across live services.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.untaint</groupId>
     <artifactId>untaint-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>untaint-analysis</artifactId>
   <description>Reads a history: the tracer, the replay engine, selections and reports, without I/O.</description>

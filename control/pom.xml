@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.untaint</groupId>
     <artifactId>untaint-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>untaint-control</artifactId>
   <description>The state machines of a log group and of the coordinator, without I/O.</description>

@@ -1,4 +1,4 @@
-image: registry.example/untaint:0.3.0
+image: registry.example/untaint:0.4.0
 clusterId: shop-1
 application: script
 applicationSettings: {service_count: '2'}

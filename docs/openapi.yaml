@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Untaint admin API
-  version: 0.3.0
+  version: 0.4.0
   description: Every log node serves every call. admin-api.md has the rules for errors, lists, selectors, bounds and sign-offs.
 security:
   - token: []

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.untaint</groupId>
     <artifactId>untaint-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>untaint-launcher</artifactId>
   <description>Starts and stops the processes of a local cluster.</description>

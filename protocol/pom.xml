@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.untaint</groupId>
     <artifactId>untaint-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>untaint-protocol</artifactId>
   <description>The messages between nodes, and what a state machine needs from its process.</description>

@@ -30,7 +30,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "untaint",
         description = "Undoes malicious requests, and all they contaminated, across live services.",
-        version = "untaint 0.3.0",
+        version = "untaint 0.4.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
