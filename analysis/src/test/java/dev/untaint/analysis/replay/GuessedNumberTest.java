@@ -2,6 +2,7 @@ package dev.untaint.analysis.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
 import java.util.List;
@@ -26,25 +27,20 @@ class GuessedNumberTest extends ReplayCaseTestBase {
     @ParameterizedTest
     @ValueSource(longs = {LARGE_NUMBER, 0, -LARGE_NUMBER})
     void boundsRepliesToNewCalls(long lastInput) {
-        forgeField("frozen", 0, 1);
-        long[] inputs = {1, 2, 3, 4, 5, 6, lastInput};
-        cluster.code.handlers.put("book", _ -> {
-            int[] callCount = {0};
-            return step -> {
-                if (callCount[0] > 0) {
-                    observed.accept(getReply(step));
-                } else if (getNumber(step, "frozen") == 1) {
-                    return DONE;
-                }
-                return callCount[0] == inputs.length ? DONE : callGrant(inputs[callCount[0]++]);
-            };
-        });
-        run("k", "book", "");
-
-        replay();
+        replayBooking(1, 2, 3, 4, 5, 6, lastInput);
 
         assertThat(observed.getMin()).isPositive();
         assertThat(observed.getMax()).isLessThanOrEqualTo(2 * MAX_GRANT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the largest reply that the handler has seen")
+    void guessesNoReplyThatTheCalleeCannotGive() {
+        replayBooking(14, 15, 16, 17, 18, 19, MAX_GRANT + 10);
+
+        assertThat(observed.getMax())
+                .as("the largest reply that the handler has seen")
+                .isEqualTo(MAX_GRANT);
     }
 
     /** The input of "grant" changes with each rerun, and is large for the corrected total. */
@@ -92,6 +88,25 @@ class GuessedNumberTest extends ReplayCaseTestBase {
         replay();
 
         assertThat(observed.getMax()).isLessThanOrEqualTo(2 * LINK_COUNT);
+    }
+
+    /** Replays a request that calls "grant" with each of {@code inputs}, but only in the corrected history. */
+    private void replayBooking(long... inputs) {
+        forgeField("frozen", 0, 1);
+        cluster.code.handlers.put("book", _ -> {
+            int[] callCount = {0};
+            return step -> {
+                if (callCount[0] > 0) {
+                    observed.accept(getReply(step));
+                } else if (getNumber(step, "frozen") == 1) {
+                    return DONE;
+                }
+                return callCount[0] == inputs.length ? DONE : callGrant(inputs[callCount[0]++]);
+            };
+        });
+        run("k", "book", "");
+
+        replay();
     }
 
     private StepResult callGrant(long count) {

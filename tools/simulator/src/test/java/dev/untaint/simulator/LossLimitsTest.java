@@ -62,6 +62,43 @@ class LossLimitsTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the child's balance after the removal")
+    void removalReachesAChildWhoseLostSenderHasReadAForgedValue() {
+        var scenario = new Scenario();
+        scenario.runCommand(FORGER, B, set(999));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runCommand(USER, B, GET, new Instruction.Send(Program.createCommand(A, ADD_REGISTER), 0));
+        scenario.runFor(1_000);
+        scenario.restoreAndAcceptLoss(backup);
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(999));
+
+        scenario.runRepair(RepairKind.REMOVE, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        assertThat(scenario.readField(A))
+                .as("the child's balance after the removal")
+                .isEqualTo(Value.ABSENT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the callee's balance after the removal")
+    void removalReachesACalleeWhoseLostCallerHasReadAForgedValue() {
+        var scenario = new Scenario();
+        scenario.runCommand(FORGER, B, set(999));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runCommand(USER, B, GET, call(Program.createCommand(A, ADD_REGISTER)));
+        scenario.restoreAndAcceptLoss(backup);
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(999));
+
+        scenario.runRepair(RepairKind.REMOVE, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        assertThat(scenario.readField(A))
+                .as("the callee's balance after the removal")
+                .isEqualTo(Value.ABSENT);
+    }
+
+    @Test
     void resubmitRestoresNoChildWhoseLostSenderHasGivenItAForgedInput() {
         var scenario = new Scenario();
         scenario.runCommand(USER, B, set(80));

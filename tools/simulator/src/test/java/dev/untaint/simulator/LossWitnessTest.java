@@ -483,6 +483,25 @@ class LossWitnessTest {
         assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(successor.getNewestInstance());
     }
 
+    /** The joined process is the only witness, and the log nodes ignore it until it has registered again. */
+    @Test
+    @ExpectedFailure(message = "a home with an empty store serves")
+    void emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss() {
+        scenario.runCommand(USER, B, set(500));
+        ShardNode standby = cluster.startJoinedNode(B.service());
+        submit(new MetadataCommand.SaveMember(standby.createMember()));
+        scenario.runFor(5_000);
+
+        GroupBackup.createEmpty(cluster, 0).restore();
+        restartShard(A, new InMemoryStore());
+        restartShard(B, new InMemoryStore());
+        boolean hasServed = cluster.getEvents().runUntil(() -> isServing(B), 4_000);
+        submit(new MetadataCommand.SaveMember(standby.createMember()));
+
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        assertThat(hasServed).as("a home with an empty store serves").isFalse();
+    }
+
     /** Replaces the messages of the shard of {@link Scenario#B} with a receipt that the log has never given. */
     private void claimLoss(boolean electsLeader) {
         scenario.runCommand(USER, B, set(500));
