@@ -506,8 +506,14 @@ Three scripts ran as adapted copies: two format their emptied disks, and one fol
 ## On the fixes after 0.3.0
 
 A model-written check recorded six runs on commits from `8738bdd1` to `14a491fc`: 39,195 acknowledged commands, 11,842 queries, 38 faults, 76 repairs of all kinds and 6 restores.
-No run lost a write, showed a wrong value, or repeated an effect after a restore. Three showed that the 409 for a late consequence has no epoch, and one that `explain` names a request as its own cause. Both are open.
+No run lost a write, showed a wrong value, or repeated an effect after a restore. Three showed that the 409 for a late consequence has no epoch, and one that `explain` names a request as its own cause. Both [have](bugs/refused-consequence-has-no-epoch.md) been [fixed](bugs/explain-ends-without-cause.md) since.
 
 Its model took the details of a new sleep from the product's source, so that part is not independent. It had no deployments, time ranges, expiry, accepted losses or TLS.
 
 Separate model-written tests tried to break each group of fixes on real processes, and made 33 finds. The fixes of those finds have had no such test.
+
+### A child that seemed unlisted
+
+A checker once reported that a resubmit during a deployment had run a new child without listing it, and the README had that as a known issue. It was very likely the checker's error: it accepted only the status `ran`
+in `new-children`, and not `failed`. A model tester got the same message for a child that was listed as `failed`, and 22 recorded runs with 20 deployments showed no unlisted child.
+**That explanation is unproven,** since the tester did not have the record of the first run.

@@ -30,7 +30,8 @@ A decision needs no new record. `execute` appends the attempt record, and `disca
 ## Left
 
 - A pending child that a repair drops before it runs again has no effect to list, although the original may have executed one.
-- A client that repeats a command which only the original has seen causes new effects. So do the child requests of a reconciler that runs in both clusters.
+- A client that repeats a command which only the original has seen causes new effects. So do [the child requests of a reconciler](bugs/restored-reconciler-child-pays-again.md) that runs in both clusters.
+- An emit that a repair after the backup holds, and a further one cancels, [is `cancelled`](bugs/lost-release-reported-as-cancelled.md), although the original may have released it.
 - A late recurring job that a repair removes and restores [can repeat the original's periods](bugs/restored-revert-pays-held-child-again.md#what-is-left).
 - An effect whose attempts were failing at the backup [can repeat one that the original has released](bugs/restored-effect-repeats-its-released-copy.md#what-is-left).
 - A pending child's external calls do not wait for the release.

@@ -11,6 +11,7 @@ A replay was then cancelled as a whole, or it was `done` and left a forged amoun
 
 **Cost.** One lookup in the request index for each affected callee of a resumable request. We did not measure it at full size.
 
-**What is left.** A callee that only the lost run has called is unknown to its caller, and keeps its steps unless it sees a difference itself. Two runs of one call on different keys of one group still refuse the replay. Neither has a test.
+**What is left.** A callee that only the lost run has called is unknown to its caller, and keeps its steps unless it sees a difference itself. Two runs of one call on different keys of one group still refuse the replay.
+`LossLimitsTest.replayCorrectsACalleeThatOnlyALostRunHasCalled` is expected to fail. The refusal has no test.
 
 **Test.** `ReplayEngineTest.stopsAChildWhoseCalleeHasRunTwice`.

@@ -1,6 +1,6 @@
 # Any containment holds the effects of an old recurring job
 
-Open. **Found by** a model-written test of real processes.
+Fixed since: `RecurringJobHoldTest` passes. The rest describes the bug as it was. **Found by** a model-written test of real processes.
 
 **Symptom.** A job sends its own next period, and an unrelated principal is contained. On 6 shared cores, the next payout was 4.7 s late after 12,000 periods, and 20 s after 40,000.
 400 jobs with 8,000 periods each executed none in 32 s. The status counts them in `held_effects`, without a warning. No effect was lost.

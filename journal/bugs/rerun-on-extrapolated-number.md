@@ -23,3 +23,4 @@ Real values are the puts of that field, or that integer in the replies that the 
 The real values include the forged history's, and a handler's replies on all keys.
 
 **Test.** `GuessedNumberTest` records what every run sees, for new calls, recorded calls and puts. Its five cases fail without the bound.
+`guessesNoReplyThatTheCalleeCannotGive` is expected to fail.

@@ -18,4 +18,7 @@ So a repair also omits the child if its sender is tainted.
 
 **Cost.** The operator completes such a request by hand.
 
-**Test.** `LostResubmissionTest.retryCreditsOnceIfLostStepHasSentChild` is expected to fail.
+**Test.** `LostResubmissionTest.retryCreditsOnceIfLostStepHasSentChild` was expected to fail, and went with the old resubmission and its retry.
+
+**Still open.** A repair omits the child of a lost, tainted sender, and lists it in `orphans`. It also omits the callee of such a caller, unlisted.
+`LossLimitsTest.removalReachesAChildWhoseLostSenderHasReadAForgedValue` and `removalReachesACalleeWhoseLostCallerHasReadAForgedValue` are expected to fail.

@@ -9,4 +9,4 @@
   Random runs start their workload of 1.5 to 10 s at once, so much of it would meet a cluster that does not serve yet. The fix remains possible, but needs another timing in those tests. It was not run on real processes.
 - **Cost:** A restart of a whole cluster takes up to 5 s longer, and so does a first start with a process down. On a busy machine, `cluster up` of five stopped nodes took 9.7 and 11.7 s, against 5.8 and 6.7 s with commit 346f68fe.
 - **Test:** `LossWitnessTest.emptyLogServesNothingBeforeARunningProcessHasReportedTheLoss`, `oldLogServesNothingBeforeTheLatestOwnerHasReportedTheLoss` and `firstStartWaitsOnlyForAProcessThatIsDown`.
-  `emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss` is expected to fail.
+  `emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss` is expected to fail. `ccd46e95` had deleted it without a fix, and it was restored for 0.4.0.

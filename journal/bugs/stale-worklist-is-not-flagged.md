@@ -1,6 +1,6 @@
 # A cached worklist is served as complete while a log group does not report
 
-Open. **Found by** a model-written test of real processes.
+This code and its test are gone: the cache now asks each group for its version (`WorklistParts.VERSION_PATH`). **Found by** a model-written test of real processes.
 
 **Symptom.** A log group was partitioned from the coordinator. 5 s after a child had repeated a payout there, the worklist still had `repeated: false`, and was not `incomplete`.
 A row that is signed off meanwhile [reopens after the partition](sign-off-of-stale-worklist.md).
