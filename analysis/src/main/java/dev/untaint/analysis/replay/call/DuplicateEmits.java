@@ -22,6 +22,7 @@ final class DuplicateEmits {
 
     private final RecordReader records;
     private final Set<String> cachedPaths = new HashSet<>();
+    private final Set<Long> cachedDuplicateIds = new HashSet<>();
     private final Map<Long, CallAddress> cachedEmitters = new HashMap<>();
     private @Nullable RequestIndex cachedIndex;
 
@@ -39,6 +40,16 @@ final class DuplicateEmits {
         return cachedPaths.contains(callPath);
     }
 
+    /** Returns whether several calls of {@code requestId} have recorded {@code emitId}. */
+    boolean hasSeveralEmitters(long requestId, long emitId) {
+        RequestIndex index = records.getIndex(requestId);
+        if (index.emitOffsets().size() < 2) {
+            return false;
+        }
+        loadRequest(index);
+        return cachedDuplicateIds.contains(emitId);
+    }
+
     /** Returns the first call of {@code requestId} in this group that has recorded {@code emitId}, or null. */
     @Nullable CallAddress findEmitter(long requestId, long emitId) {
         loadRequest(records.getIndex(requestId));
@@ -54,6 +65,7 @@ final class DuplicateEmits {
 
     private void loadPaths(RequestIndex index) {
         cachedPaths.clear();
+        cachedDuplicateIds.clear();
         cachedEmitters.clear();
         Map<EmitKey, String> firstPaths = new HashMap<>();
         index.emitOffsets().forEach((long offset) -> addEmits(records.getRecord(offset), firstPaths));
@@ -64,13 +76,13 @@ final class DuplicateEmits {
         for (Op op : record.ops) {
             if (op instanceof Op.Emit emit) {
                 var key = new EmitKey(record.service, record.key, emit.type(), ByteBuffer.wrap(emit.payload()));
-                cachedEmitters.putIfAbsent(
-                        Cause.deriveEmitId(record.getStep().request().id(), record.service, record.key, emit),
-                        record.getCallAddress());
+                long emitId = Cause.deriveEmitId(record.getStep().request().id(), record.service, record.key, emit);
+                cachedEmitters.putIfAbsent(emitId, record.getCallAddress());
                 String firstPath = firstPaths.putIfAbsent(key, path);
                 if (firstPath != null && !firstPath.equals(path)) {
                     cachedPaths.add(firstPath);
                     cachedPaths.add(path);
+                    cachedDuplicateIds.add(emitId);
                 }
             }
         }

@@ -108,7 +108,7 @@ final class EmitAnnouncer {
             visitEmits(data, data.original.steps.get(index).ops(), (key, emit) -> {
                 getOrders.apply(key).original().add(removeTies(order));
                 // The rank of the effect among those of other calls is not known here.
-                if (!originalEmits.hasDuplicate(data.call.requestId, data.call.path)) {
+                if (!originalEmits.hasSeveralEmitters(data.call.requestId, key.emitId)) {
                     getOrders.apply(key).effectIds().add(emit.effectId());
                 }
             });
