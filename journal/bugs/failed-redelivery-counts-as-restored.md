@@ -21,7 +21,7 @@ The reported case of a command that succeeds only in a replay cannot occur: a re
 
 `ConsequenceWatcher` also watches the unfinished deliveries of open rows, since their last step has no cause. A retained `ConsequenceExpired` has the outcomes among its causes, so no format changes.
 
-**Limit.** A command that fails may have committed earlier steps, also in another group, which the group that lists the row cannot see. Its row stays as it is, and the person with the dead letter decides.
+**Limit.** A command that fails may have committed earlier steps, also in another group, which the group that lists the row cannot see. Its row is then [uncertain](row-repeats-committed-credit.md).
 
 **Cost.** One lookup for each delivery with several steps that a row concerns. After a replay, a worklist with unchanged effects and the expiry read the revisions of each key that has an earlier consequence.
 

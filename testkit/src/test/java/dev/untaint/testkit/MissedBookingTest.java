@@ -249,7 +249,8 @@ class MissedBookingTest {
             String removalId = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("attacker")));
             assertThat(consumeMessage(cluster, token, RELAY, -99)).isEqualTo(409);
             String revertId = runRepair(cluster, RepairRequest.revert(removalId));
-            List<String> openRow = List.of("missing_consequence relay -99");
+            assertThat(listOpenRows(cluster, revertId)).containsExactly("missing_consequence relay -99");
+            List<String> openRow = List.of("uncertain_consequence relay -99");
 
             relayPermits.release();
             assertThat(consumeMessage(cluster, token, RELAY, -99)).isEqualTo(422);

@@ -35,6 +35,7 @@ const STATUSES_BY_SEVERITY = [
       "compensation_failed",
       "reconciliation_failed",
       "missing_consequence",
+      "uncertain_consequence",
       "failed",
       "effect",
       "down",

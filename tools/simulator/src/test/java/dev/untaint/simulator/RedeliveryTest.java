@@ -10,10 +10,14 @@ import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.analysis.report.worklist.MissingConsequences.State;
+import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.environment.SimulatedStore;
@@ -22,16 +26,21 @@ import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refused message is missing until one of its deliveries succeeds in the current history. */
 class RedeliveryTest {
     private static final String ACCOMPLICE = "accomplice";
+    private static final String CONSUMER = "consumer";
     private static final long SHORT_RETENTION_MILLIS = 10_000;
     private static final Instruction CALL = call(Program.createQuery(A, GET));
 
@@ -41,6 +50,7 @@ class RedeliveryTest {
 
     private final List<Cause> causes = new ArrayList<>();
     private Scenario scenario;
+    private ServiceKey target = B;
 
     @Test
     void deliveryThatFailsAfterACallDoesNotCountEvenAfterAReplayOfItsFailure() {
@@ -93,13 +103,7 @@ class RedeliveryTest {
             assertThat(countMissingMessages()).isZero();
         }
 
-        DurableState state = scenario.getCluster().getDurableState();
-        for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
-            int index = group;
-            long endOffset = state.getHistory(group).getEndOffset();
-            scenario.waitUntil(
-                    "the history has expired", () -> state.getHistory(index).getStartOffset() >= endOffset);
-        }
+        waitForExpiry();
         assertThat(countMissingMessages()).isEqualTo(isReverted ? 0 : 1);
         scenario.assertPromisesHold();
     }
@@ -121,6 +125,89 @@ class RedeliveryTest {
         scenario.assertPromisesHold();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredFailureMakesTheRowUncertainIfItHasCommittedAStep(boolean hasCommittedStep) {
+        emitMessage(ClusterOptions.LONG_RETENTION_MILLIS);
+        Instruction[] instructions = {GET, add(8), hasCommittedStep ? CALL : GET, new Instruction.Fail()};
+        assertThat(scenario.waitForOutcome(startDelivery("key", instructions))).isEqualTo(Outcome.HANDLER_FAILED);
+        long removalId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        assertThat(scenario.waitForOutcome(startDelivery("key", instructions))).isEqualTo(Outcome.REQUEST_UNDONE);
+
+        scenario.runRepair(RepairKind.REVERT, removalId);
+
+        scenario.assertPromisesHold();
+        assertThat(listStates()).containsExactly(hasCommittedStep ? State.UNCERTAIN : State.MISSING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void failureInAReplayMakesTheRowUncertainIfItKeepsAStep(boolean hasCommittedStep, boolean hasExpired) {
+        emitMessage(hasExpired ? SHORT_RETENTION_MILLIS : ClusterOptions.LONG_RETENTION_MILLIS);
+        scenario.runCommand(USER, B, set(1));
+        scenario.runCommand(ACCOMPLICE, B, set(2));
+        assertThat(deliverMessage(add(8), hasCommittedStep ? CALL : GET, new Instruction.Load(0), GET, FAIL_IF_ODD))
+                .isEqualTo(Outcome.OK);
+
+        scenario.runRepair(RepairKind.REPLAY, ACCOMPLICE);
+        if (hasExpired) {
+            waitForExpiry();
+        }
+
+        scenario.assertPromisesHold();
+        assertThat(listStates()).containsExactly(hasCommittedStep ? State.UNCERTAIN : State.MISSING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repetitionOfAFailedAndSelectedDeliveryHasNoRow(boolean hasExpired) {
+        emitMessage(hasExpired ? SHORT_RETENTION_MILLIS : ClusterOptions.LONG_RETENTION_MILLIS);
+        Instruction[] instructions = {GET, new Instruction.Fail()};
+        assertThat(scenario.waitForOutcome(startDelivery("key", instructions))).isEqualTo(Outcome.HANDLER_FAILED);
+        scenario.runRepair(RepairKind.REMOVE, CONSUMER);
+
+        assertThat(scenario.waitForOutcome(startDelivery("key", instructions))).isEqualTo(Outcome.REQUEST_UNDONE);
+        if (hasExpired) {
+            waitForExpiry();
+        }
+
+        assertThat(listStates()).isEmpty();
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void rowIsUncertainAfterASplitHasMovedItsKeyToAnotherGroup() {
+        target = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> new ServiceKey(A.service(), "k" + index))
+                .filter(key -> Topology.getSplitHash(key.key()) > Integer.MAX_VALUE / 2)
+                .findFirst()
+                .orElseThrow();
+        refuseMessage(ClusterOptions.LONG_RETENTION_MILLIS);
+        assertThat(deliverMessage(add(8))).isEqualTo(Outcome.OK);
+        DurableState state = scenario.getCluster().getDurableState();
+        int version = state.getTopology().getVersion();
+
+        ShardInfo shard = scenario.getCluster().startShard(A.service(), 1).getInfo();
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(
+                        0, new MetadataCommand.ChangeLayout(state.getTopology().createSplit(0, shard)));
+        scenario.waitUntil("the split is complete", () -> state.getTopology().getVersion() > version);
+        scenario.runFor(1_000);
+
+        assertThat(listStates()).containsExactly(State.UNCERTAIN);
+    }
+
+    private void waitForExpiry() {
+        DurableState state = scenario.getCluster().getDurableState();
+        for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
+            int index = group;
+            long endOffset = state.getHistory(group).getEndOffset();
+            scenario.waitUntil(
+                    "the history has expired", () -> state.getHistory(index).getStartOffset() >= endOffset);
+        }
+    }
+
     private void emitMessage(long retentionMillis) {
         scenario = new Scenario(retentionMillis);
         scenario.getSimulation().getSink().setCauseListener(causes::add);
@@ -137,12 +224,12 @@ class RedeliveryTest {
     }
 
     private ClientRequest startDelivery(@Nullable String idempotencyKey, Instruction... instructions) {
-        Program program = Program.createCommand(B, instructions);
+        Program program = Program.createCommand(target, instructions);
         return scenario.getSimulation()
                 .getClients()
                 .submit(
-                        scenario.getShard(B).getNewestInstance(),
-                        "consumer",
+                        scenario.getShard(target).getNewestInstance(),
+                        CONSUMER,
                         program,
                         idempotencyKey,
                         causes.getFirst());
@@ -153,8 +240,12 @@ class RedeliveryTest {
     }
 
     private int countMissingMessages() {
+        return listStates().size();
+    }
+
+    private Collection<State> listStates() {
         return MissingConsequenceInvariant.listMissingMessages(
                         scenario.getCluster().getDurableState())
-                .size();
+                .values();
     }
 }

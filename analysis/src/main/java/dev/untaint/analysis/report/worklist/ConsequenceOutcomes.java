@@ -21,6 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds how clients' commands have ended, live and in replays. One thread uses it at a time. */
 final class ConsequenceOutcomes {
+    enum Result {
+        SUCCEEDED,
+        FAILED,
+        FAILED_AFTER_STEP;
+
+        static Result classifyOutcome(Outcome outcome, boolean hasOneStep) {
+            if (outcome == Outcome.OK) {
+                return SUCCEEDED;
+            }
+            return hasOneStep ? FAILED : FAILED_AFTER_STEP;
+        }
+    }
+
     /** A key with fewer revisions is read again for each command, which bounds {@link #loadedKeys}. */
     private static final int MIN_CACHED_REVISIONS = 16;
 
@@ -32,8 +45,8 @@ final class ConsequenceOutcomes {
     private final HistoryReader reader;
     private final Set<List<String>> loadedKeys = new HashSet<>();
 
-    /** By request that fails in a replay, and by epoch from then on, whether it fails. */
-    private final Map<Long, Map<Integer, Boolean>> failuresByRequestId = new HashMap<>();
+    /** By request that fails in a replay, and by epoch from then on, how it ends. */
+    private final Map<Long, Map<Integer, Result>> failuresByRequestId = new HashMap<>();
 
     ConsequenceOutcomes(History history, Topology topology, List<Closure> closures, long endOffset) {
         this.history = history;
@@ -61,8 +74,8 @@ final class ConsequenceOutcomes {
         return outcome[0];
     }
 
-    /** Returns, by the epochs that revise the command, whether it fails. It may omit those before the first failure. */
-    Map<Integer, Boolean> findReplayFailures(String service, StreamRecord.Step first) {
+    /** Returns, by the epochs that revise the command, how it ends. It may omit those before the first failure. */
+    Map<Integer, Result> findReplayFailures(String service, StreamRecord.Step first) {
         List<String> key = List.of(service, first.key());
         if (first.epoch() < lastReplayEpoch && !loadedKeys.contains(key)) {
             int[] revisionCount = {0};
@@ -84,13 +97,15 @@ final class ConsequenceOutcomes {
 
     private void addRevision(int epoch, CallRevision call) {
         RecordedOutput output = call.changes().outputAfter();
-        boolean hasFailed = output != null && output.outcome() != Outcome.OK;
+        Result result = Result.classifyOutcome(
+                output == null ? Outcome.OK : output.outcome(), call.orders().size() == 1);
         if (call.path().isEmpty()
-                && (hasFailed || failuresByRequestId.containsKey(call.request().id()))) {
-            Map<Integer, Boolean> failures =
+                && (result != Result.SUCCEEDED
+                        || failuresByRequestId.containsKey(call.request().id()))) {
+            Map<Integer, Result> failures =
                     failuresByRequestId.computeIfAbsent(call.request().id(), _ -> new HashMap<>());
             switch (call.kind()) {
-                case ORIGINAL, RERUN -> failures.put(epoch, hasFailed);
+                case ORIGINAL, RERUN -> failures.put(epoch, result);
                 case UNCHANGED, REMOVED -> failures.remove(epoch);
             }
         }

@@ -2,6 +2,7 @@ package dev.untaint.analysis.report.worklist;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
+import dev.untaint.analysis.report.worklist.ConsequenceOutcomes.Result;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.Outcome;
@@ -12,10 +13,14 @@ import dev.untaint.model.record.StreamRecord.ConsequenceExpired;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -61,11 +66,28 @@ public final class MissingConsequences {
             }
             return Ids.createEmitId(hash);
         }
+
+        private long computeInputHash() {
+            return 31 * deriveRowId() + Arrays.hashCode(StreamRecord.MissedCommand.limitInput(input));
+        }
     }
 
-    /** Gets a message at least once. With {@code isRestored}, a command has made up for it since the repair. */
+    /** What the current history has of a message that was missing after a repair. */
+    public enum State {
+        /** No write of any delivery. */
+        MISSING,
+        /**
+         * A delivery that does not succeed, but whose earlier steps or callees may have written. Or its key now belongs
+         * to another group, so its deliveries are unknown.
+         */
+        UNCERTAIN,
+        /** A delivery that succeeds. */
+        RESTORED
+    }
+
+    /** Gets each message once. */
     public interface Visitor {
-        void visit(Message message, boolean isRestored);
+        void visit(Message message, State state);
     }
 
     /** The records besides the history's commands. Each method may be called repeatedly. */
@@ -79,8 +101,8 @@ public final class MissingConsequences {
     /**
      * A command that ran in {@code epoch}.
      *
-     * @param causes in epoch order. A command that is not removed and does not succeed has a cause too:
-     *     {@link #FAILED_IN_REPLAY} or {@link #NOT_SUCCEEDED}.
+     * @param causes in epoch order. A command that is not removed and does not succeed has a cause too: one of
+     *     this class's constants. If it has not succeeded live, that is the first, with the epoch 0.
      */
     private record Delivery(Message message, int epoch, List<ClosureCause> causes, boolean isUnfinished) {
         /** Returns the cause with which it is removed after {@code lastEpoch}, or {@link Closure#NO_CAUSE}. */
@@ -100,21 +122,40 @@ public final class MissingConsequences {
         /** An operator wants no command back that a selector matches. */
         boolean isLost(int lastEpoch) {
             long cause = findRemovalCause(lastEpoch);
-            return cause != Closure.NO_CAUSE && cause != MemberBatch.MARKED && cause != MemberBatch.RETAINED;
+            return cause != Closure.NO_CAUSE
+                    && cause != UNFINISHED
+                    && !MemberBatch.isSelected(cause)
+                    && !hasFailedLive();
         }
 
-        /** Returns whether a repair has lost it, or has removed it and a later one has restored it. */
+        /** Its consumer has got the failure and keeps the message, and no replay reruns it. */
+        boolean hasFailedLive() {
+            long cause = findRemovalCause(0);
+            return cause == FAILED || cause == FAILED_AFTER_STEP;
+        }
+
+        boolean mayHaveWrites() {
+            long cause = findRemovalCause(Integer.MAX_VALUE);
+            return cause == FAILED_AFTER_STEP || cause == UNFINISHED;
+        }
+
+        /** Returns whether a repair has lost it, has removed it after its failure, or has restored it. */
         boolean mayHaveRow() {
             return causes.stream()
-                    .anyMatch(entry -> isLost(entry.epoch()) || (!isKept(entry.epoch()) && isKept(Integer.MAX_VALUE)));
+                    .anyMatch(entry -> isLost(entry.epoch())
+                            || (hasFailedLive() && entry.epoch() > 0)
+                            || (!isKept(entry.epoch()) && isKept(Integer.MAX_VALUE)));
         }
     }
 
-    /** Its consumer has acknowledged the message, so it is lost like a command that the replay has stopped. */
-    private static final long FAILED_IN_REPLAY = MemberBatch.STOPPED;
+    /** It fails in its first step, so it has no write. These causes are stored, and no closure has them. */
+    private static final long FAILED = -2;
 
-    /** Its consumer still has the message, so it is neither kept nor lost. */
-    private static final long NOT_SUCCEEDED = MemberBatch.RETAINED;
+    /** It fails in a later step, and keeps the writes of the earlier ones and of its callees in any group. */
+    private static final long FAILED_AFTER_STEP = -3;
+
+    /** It is running or aborted, or has an unknown outcome. Its consumer still has the message. */
+    private static final long UNFINISHED = -4;
 
     private final History history;
     private final Topology topology;
@@ -141,15 +182,31 @@ public final class MissingConsequences {
     /**
      * Visits the messages that are missing after the repair of {@code epoch}.
      *
+     * @param group that of the history
      * @param onUnfinished gets the request ids of their deliveries that have no outcome before {@link #getEndOffset}
      */
-    public void visitAll(int epoch, Records records, LongConsumer onUnfinished, Visitor visitor) {
+    public void visitAll(int group, int epoch, Records records, LongConsumer onUnfinished, Visitor visitor) {
         LongSet missingIds = new LongOpenHashSet();
-        forEachLoss(epoch, records, message -> missingIds.add(message.deriveRowId()));
+        LongSet selectedInputHashes = new LongOpenHashSet();
+        forEachDelivery(records, _ -> false, delivery -> {
+            if (delivery.isLost(epoch)) {
+                missingIds.add(delivery.message.deriveRowId());
+            } else if (delivery.hasFailedLive()
+                    && MemberBatch.isSelected(delivery.findRemovalCause(Integer.MAX_VALUE))) {
+                selectedInputHashes.add(delivery.message.computeInputHash());
+            }
+        });
+        // The repetition of a failed command is a refusal also if a selector has removed that command.
+        Consumer<Consumer<Message>> forEachRefusal = action -> records.forEachRefusal(message -> {
+            if (!selectedInputHashes.contains(message.computeInputHash())) {
+                action.accept(message);
+            }
+        });
+        forEachRefusal.accept(message -> missingIds.add(message.deriveRowId()));
         if (missingIds.isEmpty()) {
             return;
         }
-        LongSet restoredIds = new LongOpenHashSet();
+        Long2ObjectMap<State> statesByRowId = new Long2ObjectOpenHashMap<>();
         forEachDelivery(records, missingIds::contains, delivery -> {
             long rowId = delivery.message.deriveRowId();
             if (!missingIds.contains(rowId)) {
@@ -157,25 +214,29 @@ public final class MissingConsequences {
             } else if (delivery.epoch < epoch && delivery.isKept(epoch)) {
                 missingIds.remove(rowId);
             } else if (delivery.isKept(Integer.MAX_VALUE)) {
-                restoredIds.add(rowId);
-            } else if (delivery.isUnfinished) {
+                statesByRowId.put(rowId, State.RESTORED);
+            } else if (delivery.mayHaveWrites()) {
+                statesByRowId.putIfAbsent(rowId, State.UNCERTAIN);
+            }
+            if (delivery.isUnfinished) {
                 onUnfinished.accept(delivery.message.requestId);
             }
         });
-        forEachLoss(epoch, records, message -> {
-            if (missingIds.remove(message.deriveRowId())) {
-                visitor.visit(message, restoredIds.contains(message.deriveRowId()));
+        Consumer<Message> visitLoss = message -> {
+            long rowId = message.deriveRowId();
+            if (missingIds.remove(rowId)) {
+                // A split moves a key's steps, and leaves its refusals and retained records with the source.
+                ShardInfo owner = topology.findOwner(message.service, message.key);
+                boolean hasMoved = owner != null && owner.group() != group;
+                visitor.visit(message, statesByRowId.getOrDefault(rowId, hasMoved ? State.UNCERTAIN : State.MISSING));
             }
-        });
-    }
-
-    private void forEachLoss(int epoch, Records records, Consumer<Message> action) {
+        };
         forEachDelivery(records, _ -> false, delivery -> {
             if (delivery.isLost(epoch)) {
-                action.accept(delivery.message);
+                visitLoss.accept(delivery.message);
             }
         });
-        records.forEachRefusal(action);
+        forEachRefusal.accept(visitLoss);
     }
 
     /** A command is retained before it expires, so this order omits none. It may visit one twice. */
@@ -282,13 +343,13 @@ public final class MissingConsequences {
 
     /**
      * Returns a visitor of commands that passes on the deliveries of the required rows, and all that a repair may have
-     * lost. A command whose consumer has got a failure is none: no replay reruns it, and the consumer has the message.
+     * removed or failed.
      */
     private BiConsumer<StoredRecord, Message> resolveDeliveries(
             LongPredicate isRequiredRow, BiConsumer<StoredRecord, Delivery> action) {
         return (stored, message) -> {
             var first = (StreamRecord.Step) stored.record();
-            Map<Integer, Boolean> failures = outcomes.findReplayFailures(message.service, first);
+            Map<Integer, Result> failures = outcomes.findReplayFailures(message.service, first);
             if (failures.isEmpty()
                     && closures.stream().noneMatch(closure -> closure.contains(message.requestId))
                     && !isRequiredRow.test(message.deriveRowId())) {
@@ -297,31 +358,41 @@ public final class MissingConsequences {
             Outcome outcome = first.outcome() != null
                     ? first.outcome()
                     : outcomes.findLiveOutcome(message.requestId, stored.offset());
-            if (outcome == null
-                    || outcome == Outcome.OK
-                    || outcome == Outcome.OUTCOME_UNKNOWN
-                    || outcome == Outcome.REQUEST_UNDONE) {
-                List<ClosureCause> causes = listCauses(message.requestId, outcome == Outcome.OK, failures);
-                action.accept(stored, new Delivery(message, first.epoch(), causes, outcome == null));
+            long liveCause;
+            if (outcome == null || outcome == Outcome.OUTCOME_UNKNOWN || outcome == Outcome.REQUEST_UNDONE) {
+                liveCause = UNFINISHED;
+            } else {
+                boolean hasOneStep = first.outcome() != null && first.details().stepIndex() == 0;
+                liveCause = convertResult(Result.classifyOutcome(outcome, hasOneStep));
             }
+            List<ClosureCause> causes = listCauses(message.requestId, liveCause, failures);
+            action.accept(stored, new Delivery(message, first.epoch(), causes, outcome == null));
         };
     }
 
-    /** Returns {@link Delivery#causes}. {@code hasSucceeded} is of the live run, and {@code failures} of replays. */
-    private List<ClosureCause> listCauses(long requestId, boolean hasSucceeded, Map<Integer, Boolean> failures) {
+    private static long convertResult(Result result) {
+        return switch (result) {
+            case SUCCEEDED -> MemberBatch.RESTORED;
+            case FAILED -> FAILED;
+            case FAILED_AFTER_STEP -> FAILED_AFTER_STEP;
+        };
+    }
+
+    /** Returns {@link Delivery#causes}. {@code liveCause} is of the live run, and {@code failures} of replays. */
+    private List<ClosureCause> listCauses(long requestId, long liveCause, Map<Integer, Result> failures) {
         List<ClosureCause> causes = new ArrayList<>();
+        boolean hasSucceeded = MemberBatch.isKept(liveCause);
         if (!hasSucceeded) {
-            causes.add(new ClosureCause(0, NOT_SUCCEEDED));
+            causes.add(new ClosureCause(0, liveCause));
         }
-        boolean failsInReplay = false;
+        Result result = Result.SUCCEEDED;
         for (Closure closure : closures) {
-            failsInReplay = failures.getOrDefault(closure.epoch(), failsInReplay);
+            result = failures.getOrDefault(closure.epoch(), result);
             long cause = closure.findCause(requestId);
             if (cause != Closure.NO_CAUSE && !MemberBatch.isKept(cause)) {
                 causes.add(new ClosureCause(closure.epoch(), cause));
             } else if (cause != Closure.NO_CAUSE || failures.containsKey(closure.epoch())) {
-                long keptCause = failsInReplay ? FAILED_IN_REPLAY : MemberBatch.RESTORED;
-                causes.add(new ClosureCause(closure.epoch(), hasSucceeded ? keptCause : NOT_SUCCEEDED));
+                causes.add(new ClosureCause(closure.epoch(), hasSucceeded ? convertResult(result) : liveCause));
             }
         }
         return causes;
@@ -330,11 +401,14 @@ public final class MissingConsequences {
     /** Returns {@code knownCauses}, followed by the causes that later closures have for {@code requestId}. */
     private List<ClosureCause> addCauses(List<ClosureCause> knownCauses, long requestId) {
         List<ClosureCause> causes = new ArrayList<>(knownCauses);
+        long liveCause = !causes.isEmpty() && causes.getFirst().epoch() == 0
+                ? causes.getFirst().cause()
+                : MemberBatch.RESTORED;
         for (Closure closure : closures) {
             long cause = closure.findCause(requestId);
             if (cause != Closure.NO_CAUSE
                     && (causes.isEmpty() || causes.getLast().epoch() < closure.epoch())) {
-                causes.add(new ClosureCause(closure.epoch(), cause));
+                causes.add(new ClosureCause(closure.epoch(), MemberBatch.isKept(cause) ? liveCause : cause));
             }
         }
         return causes;

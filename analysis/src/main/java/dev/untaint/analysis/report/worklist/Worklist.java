@@ -45,6 +45,9 @@ public final class Worklist {
      */
     public static final String MISSING_CONSEQUENCE_STATUS = "missing_consequence";
 
+    /** Like {@link #MISSING_CONSEQUENCE_STATUS}, but the history may have writes of the command. */
+    public static final String UNCERTAIN_CONSEQUENCE_STATUS = "uncertain_consequence";
+
     /** The repair itself lists all rows with these. */
     private static final List<String> REPAIR_STATUSES = Stream.of(
                     EffectStatus.IRREVERSIBLE,
@@ -69,7 +72,8 @@ public final class Worklist {
                             UNDONE_STATUS,
                             ReportRow.Pairing.RECONCILIATION_FAILED,
                             HELD_CHILD_STATUS,
-                            MISSING_CONSEQUENCE_STATUS))
+                            MISSING_CONSEQUENCE_STATUS,
+                            UNCERTAIN_CONSEQUENCE_STATUS))
             .flatMap(List::stream)
             .toList();
 

@@ -66,7 +66,12 @@ record MissedCommandRows(AdminServices services, RecordSource records, Consequen
         var consequences = new MissingConsequences(
                 services.local().readGroup(LogGroup::getHistory), services.getTopology(), listClosures(lastEpoch));
         LongConsumer watchRequest = requestId -> watcher.watchRequest(requestId, consequences.getEndOffset());
-        consequences.visitAll(epoch, createConsequenceRecords(lastEpoch), watchRequest, (message, isRestored) -> {
+        int group = services.local().getGroup();
+        consequences.visitAll(group, epoch, createConsequenceRecords(lastEpoch), watchRequest, (message, state) -> {
+            boolean isRestored = state == MissingConsequences.State.RESTORED;
+            String status = state == MissingConsequences.State.UNCERTAIN
+                    ? Worklist.UNCERTAIN_CONSEQUENCE_STATUS
+                    : Worklist.MISSING_CONSEQUENCE_STATUS;
             if (!isRestored) {
                 watcher.watchRow(message.deriveRowId(), consequences.getEndOffset());
             }
@@ -77,7 +82,7 @@ record MissedCommandRows(AdminServices services, RecordSource records, Consequen
                             message.handler(),
                             message.input())
                     .put("request_id", Json.formatRequestId(message.requestId()))
-                    .put("status", Worklist.MISSING_CONSEQUENCE_STATUS)
+                    .put("status", status)
                     .put(ConsequenceJoin.CAUSE_MEMBER, Ids.formatEffectId(message.effectId()));
             sink.accept(isRestored ? row.put(ConsequenceJoin.RESTORED_MEMBER, true) : row);
         });

@@ -2,28 +2,32 @@ package dev.untaint.simulator.invariant;
 
 import dev.untaint.analysis.report.worklist.MissingConsequences;
 import dev.untaint.analysis.report.worklist.MissingConsequences.Message;
-import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.oracle.replay.Reply;
 import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.replay.CorrectedHistories;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /**
- * A message that was refused, or has succeeded live and is not selected, is missing exactly if none of its deliveries
- * succeeds in the oracle's last corrected history. It checks no run with a short retention.
+ * A message that was refused, or has succeeded live and is not selected, is listed exactly if none of its deliveries
+ * succeeds in the oracle's last corrected history. A row asks for it only if no delivery has a write there. The refusal
+ * of the input of a failed and selected delivery does not count. It checks no run with a short retention.
  */
 public final class MissingConsequenceInvariant implements Invariant {
     MissingConsequenceInvariant() {}
@@ -41,52 +45,87 @@ public final class MissingConsequenceInvariant implements Invariant {
         }
         Set<Long> expectedIds = new HashSet<>();
         Set<Long> succeededIds = new HashSet<>();
-        Map<Long, Long> rowIdsByRequestId = new HashMap<>();
-        run.forEachRecord(
-                StreamRecord.ConsequenceRefused.class,
-                (durable, refused) ->
-                        expectedIds.add(Message.convertRecord(durable.shard().service(), refused)
-                                .deriveRowId()));
+        Map<Long, Message> messagesByRequestId = new HashMap<>();
+        Set<List<Object>> selectedInputs = new HashSet<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             long id = step.request().id();
             Cause cause = step.details().findConsequenceCause();
             if (cause != null) {
-                var message = new Message(
-                        cause.effectId(), Ids.NONE, durable.shard().service(), step.key(), step.handler(), new byte[0]);
-                rowIdsByRequestId.put(id, message.deriveRowId());
+                byte[] input = Objects.requireNonNullElse(step.input(), new byte[0]);
+                messagesByRequestId.put(
+                        id,
+                        new Message(
+                                cause.effectId(), id, durable.shard().service(), step.key(), step.handler(), input));
             }
-            Long rowId = rowIdsByRequestId.get(id);
-            if (rowId != null && step.outcome() == Outcome.OK) {
+            Message message = messagesByRequestId.get(id);
+            if (message != null && step.outcome() != null) {
+                long rowId = message.deriveRowId();
                 Closure removal = Closure.findRemoval(run.model().getClosures(), id);
                 Reply reply = epochs.getLast().result().responses().get(id);
-                if (removal == null && (reply == null || reply.status() == Reply.Status.OK)) {
+                if (step.outcome() != Outcome.OK) {
+                    if (removal != null && MemberBatch.isSelected(removal.findCause(id))) {
+                        selectedInputs.add(identifyInput(message));
+                    }
+                } else if (removal == null && (reply == null || reply.status() == Reply.Status.OK)) {
                     succeededIds.add(rowId);
                 } else if (removal == null || !MemberBatch.isSelected(removal.findCause(id))) {
                     expectedIds.add(rowId);
                 }
             }
         });
+        run.forEachRecord(StreamRecord.ConsequenceRefused.class, (durable, refused) -> {
+            Message message = Message.convertRecord(durable.shard().service(), refused);
+            if (!selectedInputs.contains(identifyInput(message))) {
+                expectedIds.add(message.deriveRowId());
+            }
+        });
         expectedIds.removeAll(succeededIds);
-        for (Message message : listMissingMessages(run.getDurableState())) {
+        Set<Long> writerIds = findWriterIds(run, epochs.getLast());
+        Set<Long> writtenIds = new HashSet<>();
+        messagesByRequestId.forEach((id, message) -> {
+            if (writerIds.contains(id)) {
+                writtenIds.add(message.deriveRowId());
+            }
+        });
+        listMissingMessages(run.getDurableState()).forEach((message, state) -> {
             expectedIds.remove(message.deriveRowId());
             if (succeededIds.contains(message.deriveRowId())) {
                 report.accept(message + " is missing, although a delivery succeeds");
+            } else if (state == MissingConsequences.State.MISSING && writtenIds.contains(message.deriveRowId())) {
+                report.accept(message + " is missing, although a write of a delivery stands");
             }
-        }
+        });
         expectedIds.forEach(
                 rowId -> report.accept("the message " + rowId + " is not missing, but no delivery succeeds"));
     }
 
+    private static List<Object> identifyInput(Message message) {
+        return List.of(message.deriveRowId(), ByteBuffer.wrap(StreamRecord.MissedCommand.limitInput(message.input())));
+    }
+
+    /** Returns the requests with a write in the history of {@code epoch}, or in a live step since then. */
+    private static Set<Long> findWriterIds(RunRecord run, CorrectedHistories.Epoch epoch) {
+        Set<Long> writerIds = new HashSet<>();
+        for (DurableRecord durable : epoch.steps()) {
+            if (durable.record() instanceof StreamRecord.Step step
+                    && step.ops().stream().anyMatch(Op.Write.class::isInstance)) {
+                writerIds.add(step.request().id());
+            }
+        }
+        run.forEachOp(Op.Write.class, (step, _) -> {
+            if (step.epoch() >= epoch.closure().epoch()) {
+                writerIds.add(step.request().id());
+            }
+        });
+        return writerIds;
+    }
+
     /** Returns the messages that the product finds missing in the current history, also from expired commands. */
-    public static List<Message> listMissingMessages(DurableState state) {
-        List<Message> messages = new ArrayList<>();
+    public static Map<Message, MissingConsequences.State> listMissingMessages(DurableState state) {
+        Map<Message, MissingConsequences.State> messages = new LinkedHashMap<>();
         for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
             new MissingConsequences(state.getHistory(group), state.getTopology(), state.getClosures(group))
-                    .visitAll(
-                            Integer.MAX_VALUE,
-                            new GroupRecords(state, group),
-                            _ -> {},
-                            (message, _) -> messages.add(message));
+                    .visitAll(group, Integer.MAX_VALUE, new GroupRecords(state, group), _ -> {}, messages::put);
         }
         return messages;
     }
