@@ -1882,7 +1882,7 @@ components:
         withheld: {type: boolean, description: 'A member has put this emit on a worklist, so a person may have executed or reversed it.'}
         reconciled: {type: boolean, description: 'Only if its type has a reconciler: whether that books, or has booked, the difference.'}
         error: {type: string, description: 'Of a `reconciliation_failed` row.'}
-        cause_effect_id: {type: string, description: 'Of a `missing_consequence` row.'}
+        cause_effect_id: {type: string, description: 'Of a `missing_consequence` or `uncertain_consequence` row.'}
         may_have_other_id: {type: boolean, description: 'The outcome is unknown: before a restore or an accepted loss, a cluster may have executed it under another id.'}
         list_incomplete: {type: boolean}
 
