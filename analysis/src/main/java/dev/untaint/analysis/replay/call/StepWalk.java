@@ -221,6 +221,10 @@ final class StepWalk {
                 : execution != null && validCount == steps.size() - 1 ? execution.stopReason() : null;
         KeyFields.FieldDifference found =
                 reason == null ? data.fields.findDifference(step) : data.fields.findDifferenceWithoutCounters(step);
+        // A step that stops is not placed, so only a rerun can check it. With an obstacle, it stops in any case.
+        if (found == null && reason != null && !data.hasObstacle) {
+            found = data.fields.findUnevaluatedField(step);
+        }
         if (found != null) {
             difference = found.toDifference(validCount);
             return Result.DIFFERENT;

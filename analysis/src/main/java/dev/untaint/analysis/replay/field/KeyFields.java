@@ -252,6 +252,30 @@ public final class KeyFields {
         return findDifference(placed);
     }
 
+    /**
+     * Returns a field on which {@link #findDifference} has accepted an observation of {@code placed} only until an
+     * executor evaluates an operation of that step, or null. None does unless the step is placed.
+     */
+    public @Nullable FieldDifference findUnevaluatedField(PlacedStep placed) {
+        for (Map.Entry<String, StepAccesses.FieldAccess> entry :
+                placed.accesses().fields().entrySet()) {
+            String field = entry.getKey();
+            Access access = entry.getValue().access();
+            if (!Access.hasPart(access, Access.Apply.class) && !Access.hasPart(access, Access.DerivedRead.class)) {
+                continue;
+            }
+            DirtyValue dirty = findDirtyValue(field, placed.site());
+            Value recorded = dirty == null ? getRecordedValue(field, placed.site()) : dirty.recorded();
+            AccessResult result = new AccessResult(getField(field), recorded, dirty, access);
+            if (result.unevaluated && result.undecided) {
+                return dirty == null
+                        ? new FieldDifference(field, recorded, recorded, Ids.NONE)
+                        : describe(field, dirty);
+            }
+        }
+        return null;
+    }
+
     /** Returns whether {@link #findDifference} has checked {@code placed} on a value that awaits an operation. */
     public boolean hasUncertainValue(PlacedStep placed) {
         StepAccesses accesses = placed.accesses();
