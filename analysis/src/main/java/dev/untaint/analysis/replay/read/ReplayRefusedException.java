@@ -1,6 +1,7 @@
 package dev.untaint.analysis.replay.read;
 
 import dev.untaint.analysis.trace.closure.Refusals;
+import dev.untaint.model.id.Ids;
 
 /** The repair is impossible. The message is for the administrator. */
 public final class ReplayRefusedException extends RuntimeException {
@@ -14,5 +15,11 @@ public final class ReplayRefusedException extends RuntimeException {
     public static ReplayRefusedException createForExpiredRecord(ReplayContext context) {
         return new ReplayRefusedException(
                 "the repair reaches back past retention" + Refusals.describeCoverage(context.job.trace()));
+    }
+
+    /** Like {@link #createForExpiredRecord}, for a record of the request {@code requestId}. */
+    public static ReplayRefusedException createForExpiredRequest(ReplayContext context, long requestId) {
+        return new ReplayRefusedException("the repair needs request " + Ids.formatRequestId(requestId)
+                + ", which is past retention" + Refusals.describeCoverage(context.job.trace()));
     }
 }

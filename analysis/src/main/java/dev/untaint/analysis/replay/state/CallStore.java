@@ -118,7 +118,11 @@ public final class CallStore {
         LongArrayList offsets = address.path().indexOf('-') >= 0
                 ? null
                 : scope.records.getIndex(address.requestId()).offsetsByPath().get(address.path());
-        return loadCall(address, offsets == null ? List.of() : readRecords(offsets.toLongArray()), epoch, origin);
+        return loadCall(
+                address,
+                offsets == null ? List.of() : readRecords(address.requestId(), offsets.toLongArray()),
+                epoch,
+                origin);
     }
 
     /** Returns the call of a step. */
@@ -181,10 +185,14 @@ public final class CallStore {
         return call != null ? call : createCall(key, address.requestId(), address.path(), records, origin);
     }
 
-    private List<LoadedRecord> readRecords(long[] offsets) {
+    private List<LoadedRecord> readRecords(long requestId, long[] offsets) {
         List<LoadedRecord> records = new ArrayList<>(offsets.length);
         for (long offset : offsets) {
-            records.add(scope.records.getRecord(offset));
+            LoadedRecord record = scope.records.findRecord(offset);
+            if (record == null) {
+                throw ReplayRefusedException.createForExpiredRequest(scope.context, requestId);
+            }
+            records.add(record);
         }
         return records;
     }
@@ -378,7 +386,7 @@ public final class CallStore {
         CallData.Packed packed = CallData.Packed.CODEC.decode(arena.getBytes(call.packed));
         CallData data = createData(
                 call,
-                readRecords(packed.offsets()),
+                readRecords(call.requestId, packed.offsets()),
                 findRevision(call.key, call.requestId, call.path),
                 packed.origin());
         data.unpack(packed);
