@@ -168,6 +168,8 @@ final class CheckedRepairs {
                 (service, field) -> pins.contains(new Pin(service, field)),
                 code,
                 removedIds,
+                LongOpenHashSet.toSet(
+                        removedIds.longStream().filter(id -> closure.findCause(id) == MemberBatch.UNSENT)),
                 stops,
                 cluster.retainedFromMillis,
                 (_, _) -> 0);

@@ -215,10 +215,14 @@ final class CallRun {
         return true;
     }
 
+    /** A new call has the version of its first step, also if it repeats the steps before that at {@code order}. */
     private Application.@Nullable Code findCode(Order order) {
+        Order firstOrder = trace.steps.isEmpty()
+                ? order
+                : Objects.requireNonNull(trace.steps.getFirst().order());
         return trace.original != null
                 ? trace.original.code
-                : pass.application.listVersions(createSite(), order).stream()
+                : pass.application.listVersions(createSite(), firstOrder).stream()
                         .filter(Application.Code::isLookupResult)
                         .findFirst()
                         .orElse(null);

@@ -15,6 +15,8 @@ import java.util.function.ToLongBiFunction;
  * @param isMarked the selector
  * @param isPinned gets a service and a field, and covers the pins of earlier repairs too
  * @param removedIds R after the repair, with the members of earlier ones. It may hold children that are not sent.
+ * @param unsentIds those of {@code removedIds} that are children and not sent, as far as that is reported. A stop in
+ *     an earlier pass does not add them to R.
  * @param stops the requests that this repair's passes stopped, as far as they are reported
  * @param retainedFromMillis the replacement of an aborted child that was sent earlier starts at that child's first step
  * @param pinStartTimestamp gets a service and a pinned field. The pin does not apply to earlier steps, which are past
@@ -28,6 +30,7 @@ public record RepairClaim(
         BiPredicate<String, String> isPinned,
         Application application,
         LongSet removedIds,
+        LongSet unsentIds,
         Map<Long, Stop> stops,
         long retainedFromMillis,
         ToLongBiFunction<String, String> pinStartTimestamp) {
@@ -41,7 +44,18 @@ public record RepairClaim(
             Application application,
             LongSet removedIds,
             Map<Long, Stop> stops) {
-        this(kind, undoneEpoch, cutoverTimestamp, isMarked, isPinned, application, removedIds, stops, 0, (_, _) -> 0);
+        this(
+                kind,
+                undoneEpoch,
+                cutoverTimestamp,
+                isMarked,
+                isPinned,
+                application,
+                removedIds,
+                LongSet.of(),
+                stops,
+                0,
+                (_, _) -> 0);
     }
 
     boolean isPinned(Key key, String field, Order order) {

@@ -80,7 +80,8 @@ final class RepairRun {
         while (true) {
             Pass pass = runPass.apply(stopCauses.keySet());
             pass.stops.forEach((id, causes) -> {
-                if (claim.removedIds().contains(id.longValue())) {
+                if (claim.removedIds().contains(id.longValue())
+                        && !claim.unsentIds().contains(id.longValue())) {
                     candidates.computeIfAbsent(id, _ -> causes).addAll(causes);
                 }
             });

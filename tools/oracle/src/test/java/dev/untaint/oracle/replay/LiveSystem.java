@@ -135,6 +135,7 @@ final class LiveSystem implements Application {
     final Set<String> pinnedFields = new HashSet<>();
     final Set<String> unreplayableHandlers = new HashSet<>();
     final Map<Long, RepairClaim.Stop> claimedStops = new HashMap<>();
+    final Set<Long> claimedUnsentIds = new HashSet<>();
     String markedPrincipal = FORGER;
     boolean losesReplies;
 
@@ -143,6 +144,7 @@ final class LiveSystem implements Application {
     private final Map<List<Object>, Long> derivedIds = new HashMap<>();
     private int epoch;
     private long clock;
+    private long versionStartTimestamp;
 
     static Value.Bytes encodeText(Object text) {
         return (Value.Bytes) Value.of(text.toString());
@@ -234,7 +236,10 @@ final class LiveSystem implements Application {
                         (_, field) -> pinnedFields.contains(field),
                         this,
                         new LongOpenHashSet(removedIds),
-                        claimedStops),
+                        new LongOpenHashSet(claimedUnsentIds),
+                        claimedStops,
+                        0,
+                        (_, _) -> 0),
                 new EffectFacts(id -> !pendingEffectIds.contains(id), compensatedEffectIds::contains));
         epoch++;
         keys.clear();
@@ -246,6 +251,11 @@ final class LiveSystem implements Application {
 
     void advanceClock(long millis) {
         clock = RequestIds.addMillis(clock, millis);
+    }
+
+    /** From now on, the version of all earlier steps is missing, so their handlers are other code. */
+    void replaceVersion() {
+        versionStartTimestamp = ++clock;
     }
 
     void releaseChild(RepairResult.Child child) {
@@ -309,7 +319,7 @@ final class LiveSystem implements Application {
     @Override
     public List<Code> listVersions(CallSite call, Order order) {
         return Stream.concat(Stream.of(this), earlierVersions.stream())
-                .map(code -> new Code(code, code != this, code == this))
+                .map(code -> new Code(code, code != this || order.timestamp() < versionStartTimestamp, code == this))
                 .toList();
     }
 

@@ -250,6 +250,8 @@ public final class CorrectedHistories {
                 (service, field) -> closure.pins().contains(new Pin(service, field)),
                 createApplication.apply(deployment.getVersion(closure.epoch())),
                 new LongOpenHashSet(removedIds),
+                LongOpenHashSet.toSet(
+                        removedIds.longStream().filter(id -> closure.findCause(id) == MemberBatch.UNSENT)),
                 stops,
                 repair.getRetainedFromMillis(retentionMillis),
                 (service, field) -> pinStartTimestamps.getOrDefault(new Pin(service, field), 0L));
