@@ -368,6 +368,25 @@ class CauseTest {
     }
 
     @Test
+    void onlyTheLastRevertAdmitsALateConsequenceOfALostEmitter() {
+        scenario.runCommand("other", B, set(1));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 0);
+        Cause cause = publishRate(EffectType.PAYOUT);
+        long repairId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        long secondRepairId = scenario.runRepair(RepairKind.REMOVE, "other");
+        scenario.restoreAndAcceptLoss(backup);
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        long thirdRepairId = scenario.runRepair(RepairKind.REMOVE, "nobody");
+        scenario.runRepair(RepairKind.RESUBMIT, secondRepairId);
+        scenario.runRepair(RepairKind.REVERT, secondRepairId);
+        assertThat(consume(cause)).as("while a removal stands").isEqualTo(Outcome.REQUEST_UNDONE);
+
+        scenario.runRepair(RepairKind.REVERT, thirdRepairId);
+        assertThat(consume(cause)).as("after the last revert").isEqualTo(Outcome.OK);
+    }
+
+    @Test
     void revertRestoresAConsequenceWhoseEmitterWasRestoredEarlier() {
         assertThat(restoreEmitterAndThenConsequence(false)).isEqualTo(CREDIT);
     }

@@ -4,6 +4,7 @@ import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.replay.Removal;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -22,6 +23,8 @@ public final class MemberChanges {
         UNSENT,
         TAINTED,
         RESTORED,
+        /** A lost request that a revert keeps removed. As a retained member, it is a candidate of later reverts. */
+        DEFERRED,
         /** An earlier repair has removed or selected it, or only its delivery is dropped. */
         UNCOUNTED
     }
@@ -60,10 +63,12 @@ public final class MemberChanges {
         boolean wasRemoved = context.earlier.isRemoved(requestId);
         if (removal == null && table.isDropped(requestId)) {
             return Category.UNCOUNTED;
+        } else if (removal == null && (!wasRemoved || table.isRemoved(requestId))) {
+            return Category.NONE;
+        } else if (removal == null && table.mayBeLost(requestId)) {
+            return context.job.setup().kind() == RepairKind.REVERT ? Category.DEFERRED : Category.NONE;
         } else if (removal == null) {
-            return wasRemoved && !table.isRemoved(requestId) && !table.mayBeLost(requestId)
-                    ? Category.RESTORED
-                    : Category.NONE;
+            return Category.RESTORED;
         } else if (removal.cause() == MemberBatch.MARKED) {
             return Category.MARKED;
         } else if (removal.pass() > 0 || (removal.cause() == MemberBatch.ABORTED && context.replays)) {
@@ -83,14 +88,7 @@ public final class MemberChanges {
         LongArrayList addedIds = new LongArrayList();
         LongArrayList addedCauses = new LongArrayList();
         for (long id : ids) {
-            Removal removal = table.findRemoval(id);
-            long cause = Ids.isEmitId(id)
-                    ? table.emits.findClosureCause(id)
-                    : removal != null
-                            ? removal.cause()
-                            : table.isDropped(id)
-                                    ? MemberBatch.DROPPED
-                                    : categorize(id) == Category.RESTORED ? MemberBatch.RESTORED : Closure.NO_CAUSE;
+            long cause = Ids.isEmitId(id) ? table.emits.findClosureCause(id) : findCause(id);
             long previous = causes.put(id, cause);
             if (cause != previous && previous != Closure.NO_CAUSE) {
                 withdrawnIds.add(id);
@@ -108,6 +106,20 @@ public final class MemberChanges {
             batches.add(new MemberBatch(copyBatch(addedIds, index), copyBatch(addedCauses, index)));
         }
         return batches;
+    }
+
+    private long findCause(long requestId) {
+        Removal removal = table.findRemoval(requestId);
+        if (removal != null) {
+            return removal.cause();
+        } else if (table.isDropped(requestId)) {
+            return MemberBatch.DROPPED;
+        }
+        return switch (categorize(requestId)) {
+            case RESTORED -> MemberBatch.RESTORED;
+            case DEFERRED -> MemberBatch.RETAINED;
+            default -> Closure.NO_CAUSE;
+        };
     }
 
     private static long[] copyBatch(LongArrayList values, int fromIndex) {
