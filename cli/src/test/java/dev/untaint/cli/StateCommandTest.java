@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class StateCommandTest {
@@ -191,15 +193,18 @@ class StateCommandTest {
         assertThat(runState("export", "s1").requireSuccess()).isEmpty();
     }
 
-    @Test
-    void undoneImportIsNotResumedFromALaterLine() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"a\":1}", "{}"})
+    void undoneImportIsNotResumedFromALaterLine(String skippedFields) throws Exception {
         String error = importText("s1", ROW.formatted("first") + ROW.formatted("k".repeat(100_000)))
                 .requireFailure();
         String id = error.substring(error.lastIndexOf(' ')).strip();
         cluster.repair(Selector.ofPrincipal("untaint:import"));
 
-        CommandResult result = importText(
-                "s1", ROW.formatted("first") + ROW.formatted("second"), "--from-line", "2", "--import-id", id);
+        String skippedRow = "{\"key\":\"first\",\"fields\":" + skippedFields + "}\n";
+
+        CommandResult result =
+                importText("s1", skippedRow + ROW.formatted("second"), "--from-line", "2", "--import-id", id);
 
         assertThat(runState("export", "s1").requireSuccess())
                 .as("the keys after a resumption from line 2")

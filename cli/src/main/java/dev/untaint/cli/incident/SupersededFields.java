@@ -88,7 +88,7 @@ final class SupersededFields implements AutoCloseable {
         var result = new ByteArrayOutputStream(lines.length);
         visitLines(lines, firstLine, (number, line) -> {
             Row row = parseRow(line);
-            String text = row == null ? null : removeFields(row, number);
+            String text = row == null || row.fields.isEmpty() ? null : removeFields(row, number);
             if (text == null) {
                 result.write(lines, line.position(), line.remaining());
             } else {
@@ -148,7 +148,7 @@ final class SupersededFields implements AutoCloseable {
         }
     }
 
-    /** Returns null for a line that is malformed, or names no field. */
+    /** Returns null for a line that is malformed. */
     private static @Nullable Row parseRow(ByteBuffer line) {
         try {
             String decoded = UTF_8.newDecoder().decode(line.duplicate()).toString();
@@ -168,7 +168,7 @@ final class SupersededFields implements AutoCloseable {
                     }
                 }
             }
-            return key == null || fields.isEmpty() ? null : new Row(text, key, fields);
+            return key == null ? null : new Row(text, key, fields);
         } catch (CharacterCodingException | JacksonException _) {
             return null;
         }
