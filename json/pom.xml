@@ -25,5 +25,9 @@
       <groupId>org.objenesis</groupId>
       <artifactId>objenesis</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
+    </dependency>
   </dependencies>
 </project>

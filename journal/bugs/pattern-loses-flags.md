@@ -14,6 +14,12 @@ A stored container refuses a null that would read back as an object.
 
 **Cost.** These values get 422, and a replay stops the earlier requests that had them. That includes a helper field of a passed class that cannot be compared, such as a `DateTimeFormatter`, unless it is `transient` or `static`.
 
-**Limit.** A copy that is equal still passes. So an `XMLGregorianCalendar` reads back in UTC, a `QName` without its prefix, and a `ByteBuffer` as its remaining bytes, in big-endian order.
-
 **Test.** `JdkValueTest`.
+
+## What is left
+
+A copy that is equal still passes. So an `XMLGregorianCalendar` reads back in UTC, a `QName` without its prefix, and a `ByteBuffer` as its remaining bytes, in big-endian order.
+
+No fix was tried. Keeping that state needs another stored format for each class. Refusing these values would fail commands, and stop replays, of services that rely only on their `equals`.
+
+Three tests of `JdkValueTest` are expected to fail.

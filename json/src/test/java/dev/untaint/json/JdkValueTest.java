@@ -4,7 +4,10 @@ import static dev.untaint.json.StoredJsonTest.encodeSentValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.untaint.faults.ExpectedFailure;
 import java.io.StringWriter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.xml.datatype.DatatypeFactory;
+import javax.xml.datatype.XMLGregorianCalendar;
+import javax.xml.namespace.QName;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,6 +43,12 @@ class JdkValueTest {
     record Slots(List<AtomicReference<String>> owners) {}
 
     record Note(Optional<String> text) {}
+
+    record Deadline(XMLGregorianCalendar time) {}
+
+    record Element(QName name) {}
+
+    record Frame(ByteBuffer content) {}
 
     static final class Guarded {
         public String owner = "ada";
@@ -74,6 +86,37 @@ class JdkValueTest {
                 .hasMessageContaining("would not read back");
         assertThatThrownBy(() -> StoredJson.encodeCallInput(value, type)).hasMessageContaining("would not read back");
         assertThatThrownBy(() -> encodeSentValue(value, type)).hasMessageContaining("would not read back");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the offset of the copy")
+    void keepsTheTimeZoneOfAnXmlCalendar() {
+        var time = DatatypeFactory.newDefaultInstance().newXMLGregorianCalendar("2026-01-01T00:30:00.000+02:00");
+
+        assertThat(storeAndRead(new Deadline(time), Deadline.class).time.getTimezone())
+                .as("the offset of the copy")
+                .isEqualTo(120);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the prefix of the copy")
+    void keepsThePrefixOfAQualifiedName() {
+        var element = new Element(new QName("urn:shop", "order", "shop"));
+
+        assertThat(storeAndRead(element, Element.class).name.getPrefix())
+                .as("the prefix of the copy")
+                .isEqualTo("shop");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the integer in the copy")
+    void keepsTheByteOrderOfABuffer() {
+        var frame =
+                new Frame(ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(0, 1));
+
+        assertThat(storeAndRead(frame, Frame.class).content.getInt(0))
+                .as("the integer in the copy")
+                .isEqualTo(1);
     }
 
     @Test
