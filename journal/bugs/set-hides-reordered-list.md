@@ -14,3 +14,16 @@ If one element of a set has a list where another has a set, the elements cannot 
 So does the order of a hash map's `values()`, and of a list or a linked map that is copied from a hash table.
 
 **Test.** `ReplayedHandlersTest.reproducesAnOutputUpToTheOrderOfItsMembersAndSets`.
+
+## What is left
+
+A model tester showed that cost on real processes. With the same code and a plain restart, a replay stops an honest request as `not_reproducible` if its output has one of these:
+
+- a declared `LinkedHashMap` that is copied from `Map.of`
+- the `values()` of a hash map, beside a set
+- a set of records, of which one has a `TreeSet` where another has a hash set
+
+`76ec455c` compared the exact bytes. In the first two, the record and the run's value are the same as after a deployment that ranks a linked map or a collection differently, which must stop. So no comparison is right for both.
+The third needs a matching of the set's elements by their values instead of their paths. That was not tried. A stop is listed, while a wrong match changes balances, so the order counts.
+
+`ReplayedHandlersTest.reproducesAnOutputWhoseOrderDerivesFromAHashTable` is expected to fail.

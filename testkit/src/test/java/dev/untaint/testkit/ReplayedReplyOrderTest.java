@@ -81,6 +81,45 @@ class ReplayedReplyOrderTest {
     }
 
     @Test
+    void secondReplayKeepsTheReplyOfTheFirstUnlessItChanges(@TempDir Path directory) throws InterruptedException {
+        CommandRef<String, Void> setFlag = CommandRef.of("shop", "set_flag", String.class);
+        Service service = Service.named("shop")
+                .voidCommand(SET_FEE, (context, fee) -> context.set(FEE, fee), PUBLIC)
+                .voidCommand(setFlag, (context, name) -> context.set(Field.int64(name), 1L), PUBLIC)
+                .command(BOOK, (context, changesWithFee) -> {
+                    long fee = context.getOrDefault(FEE, 0L);
+                    context.add(Field.int64("fees"), fee);
+                    Map<Region, Long> prices = new HashMap<>();
+                    long price = 1 + context.getOrDefault(Field.int64("forged"), 0L);
+                    (isRestarted.get() ? NAMES.reversed() : NAMES).forEach(name -> prices.put(new Region(name), price));
+                    // Without its default members, this reply has the same value and length with either key.
+                    prices.put(new Region(changesWithFee && fee == 0 ? "x" : "y"), 0L);
+                    return prices;
+                })
+                .command(
+                        SELL,
+                        (context, changesWithFee) -> String.valueOf(context.call(BOOK, "ledger", changesWithFee)),
+                        PUBLIC,
+                        RESUBMITTABLE)
+                .build();
+        try (TestCluster cluster = TestCluster.start(directory, service)) {
+            cluster.call("mallory", setFlag, "ledger", "forged");
+            cluster.call("eve", SET_FEE, "ledger", 99L);
+            cluster.call("ada", SELL, "first", false);
+            cluster.call("bob", SELL, "second", true);
+            cluster.repair(RepairRequest.replay(Selector.ofPrincipal("mallory")));
+            isRestarted.set(true);
+
+            String id = cluster.repair(RepairRequest.replay(Selector.ofPrincipal("eve")))
+                    .getId();
+
+            assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(id) + "/replayed"))
+                    .extracting(row -> row.path("principal").asString() + " " + row.path("response_changed"))
+                    .containsExactlyInAnyOrder("ada false", "bob true");
+        }
+    }
+
+    @Test
     void replyThatDoesNotFitBesideTheCalleesValuesStopsNoRequest(@TempDir Path directory) throws InterruptedException {
         CommandRef<String, Void> store = CommandRef.of("shop", "store", String.class);
         List<String> documentNames =

@@ -74,6 +74,11 @@ public final class OutputDigests {
      *     tokens of each object with one
      */
     public static boolean matchUpToHashOrder(byte[] recorded, byte[] actual, byte[] marked) {
+        return differOnlyInHashOrder(DefaultMembers.removeFrom(recorded), DefaultMembers.removeFrom(actual), marked);
+    }
+
+    /** Like {@link #matchUpToHashOrder}, but a member with a default value counts. */
+    public static boolean differOnlyInHashOrder(byte[] recorded, byte[] actual, byte[] marked) {
         LongSet orderedPaths = new LongOpenHashSet();
         LongSet unorderedPaths = new LongOpenHashSet();
         hashJson(
@@ -82,8 +87,7 @@ public final class OutputDigests {
                 null,
                 container -> (container.isOrdered ? orderedPaths : unorderedPaths).add(container.path));
         LongPredicate isOrdered = path -> orderedPaths.contains(path) || !unorderedPaths.contains(path);
-        return hashJson(0, DefaultMembers.removeFrom(recorded), isOrdered, _ -> {})
-                == hashJson(0, DefaultMembers.removeFrom(actual), isOrdered, _ -> {});
+        return hashJson(0, recorded, isOrdered, _ -> {}) == hashJson(0, actual, isOrdered, _ -> {});
     }
 
     /**

@@ -105,6 +105,7 @@ public sealed interface TaskItem {
      * @param values in the order of their steps
      * @param scannedSteps the sorted indexes of the steps in which a field without one of {@code values} is absent
      * @param baseOps the sends and emits of the call's last replay, whose bytes an equal one keeps
+     * @param baseOutput the output of that replay if it may have a hash order, which an equal output keeps
      */
     record Predictions(
             byte @Nullable [] input,
@@ -114,7 +115,13 @@ public sealed interface TaskItem {
             List<PredictedValue> values,
             long[] scannedSteps,
             List<PredictedReply> replies,
-            List<Op> baseOps) {}
+            List<Op> baseOps,
+            byte @Nullable [] baseOutput) {
+        public Predictions withoutBaseOutput() {
+            return new Predictions(
+                    input, startTimestamp, timestamps, sleepFloors, values, scannedSteps, replies, baseOps, null);
+        }
+    }
 
     /**
      * A field before and after the step that has {@code stepIndex} so far.

@@ -97,7 +97,8 @@ class ReplayThreadsTest {
                                 List.of(new TaskItem.PredictedValue(0, "rate", new Value.Int(rate), null)),
                                 new long[0],
                                 List.of(),
-                                List.of()))))
+                                List.of(),
+                                null))))
                 .toList();
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         new ReplayExecutor(code, Limits.DEFAULTS, _ -> {}, () -> DeploymentHistory.EMPTY)

@@ -31,6 +31,7 @@ import dev.untaint.protocol.task.TaskItem;
 import dev.untaint.shard.replay.ReplayExecutor;
 import dev.untaint.transport.NodeEventLoop;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -228,6 +229,24 @@ class ReplayedHandlersTest {
         if (result instanceof ItemResult.CallRun run) {
             assertThat(Objects.requireNonNull(run.execution()).output()).isNotNull();
         }
+    }
+
+    static List<Arguments> listOutputsWithACopiedHashOrder() {
+        Map<String, Integer> scores = new HashMap<>(Map.of("a", 1, "b", 2));
+        return List.of(
+                Arguments.of(new Ranking(new LinkedHashMap<>(scores), Set.of()), "{'scores':{'b':2,'a':1},'tags':[]}"),
+                Arguments.of(List.of(scores.keySet(), scores.values()), "[['b','a'],[2,1]]"),
+                Arguments.of(
+                        Set.of(new Labels(scores.keySet()), new Labels(new TreeSet<>(List.of("c", "d")))),
+                        "[{'names':['b','a']},{'names':['c','d']}]"));
+    }
+
+    /** {@code recordedJson} is what the same code returns in a JVM with the reverse hash order. */
+    @ParameterizedTest
+    @MethodSource("listOutputsWithACopiedHashOrder")
+    @ExpectedFailure(message = "NotReplayable.*NOT_REPRODUCIBLE")
+    void reproducesAnOutputWhoseOrderDerivesFromAHashTable(Object output, String recordedJson) throws Exception {
+        reproducesAnOutputUpToTheOrderOfItsMembersAndSets(output, recordedJson, true);
     }
 
     @Test
@@ -443,7 +462,8 @@ class ReplayedHandlersTest {
                                 new TaskItem.PredictedValue(0, "tier", createJson("'PREMIUM'"), null)),
                         new long[0],
                         List.of(),
-                        baseOps));
+                        baseOps,
+                        null));
         try (NodeEventLoop loop = new NodeEventLoop("test")) {
             var host = new ServiceHost(
                     service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);

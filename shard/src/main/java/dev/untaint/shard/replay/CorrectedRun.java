@@ -251,6 +251,10 @@ final class CorrectedRun extends HandlerRun {
             restoredOps = encodings.restoreOps(ended.getObservations());
             steps.set(steps.size() - 1, createStep(restoredOps, derivedTimeMillis, calls));
         }
+        byte[] baseOutput = predictions.baseOutput();
+        if (baseOutput != null && result instanceof StepResult.Return end && end.value() != null) {
+            encodings.addBaseOutput(baseOutput, end.output(), end.value());
+        }
         key.closeStep(restoredOps);
         replies = new ArrayList<>();
         if (output != null || stopReason != null) {

@@ -6,8 +6,11 @@ import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.DefaultMembers;
 import dev.untaint.model.step.OpComparison;
+import dev.untaint.model.step.OutputDigests;
 import dev.untaint.model.step.RecordedStep;
+import dev.untaint.model.step.StepResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,8 +22,8 @@ import java.util.Set;
 /**
  * Compares what a version of a handler produces with one call's records. A member that a type has gained since, and
  * that has its default value, is no difference. Where a rerun produces such bytes again, it gets the recorded ones, so
- * that no reader, effect or report sees a change. The same holds for the sends and emits of an earlier replay. Not
- * thread-safe.
+ * that no reader, effect or report sees a change. The same holds for the sends, emits and output of an earlier
+ * replay. Not thread-safe.
  */
 final class RecordedEncodings {
     /** Only the order of the writes to one field, and that of the sends and emits, can be observed. */
@@ -76,6 +79,15 @@ final class RecordedEncodings {
 
     void addOutput(byte[] recorded, byte[] actual) {
         recordedBytes.put(describeOutput(actual), recorded);
+    }
+
+    /** Gives a rerun's output the bytes of the last replay's, {@code base}, if only its hash order is another. */
+    void addBaseOutput(byte[] base, byte[] actual, StepResult.OutputValue value) {
+        if (base.length == actual.length
+                && !Arrays.equals(base, actual)
+                && OutputDigests.differOnlyInHashOrder(base, actual, value.encodeWithOrderMarks())) {
+            recordedBytes.putIfAbsent(describeOutput(actual), base);
+        }
     }
 
     List<Op> restoreOps(List<Op> ops) {

@@ -120,6 +120,10 @@ final class Executions {
         TaskItem.Predictions predictions = reruns ? Predictor.createPredictions(scope.context, data, askedReads) : null;
         boolean mayBeLink = predictions != null && !predictions.values().isEmpty();
         byte[] item = encodeRun(data, recorded, predictions);
+        if (item.length > TaskItem.MAX_BYTES && predictions != null && predictions.baseOutput() != null) {
+            predictions = predictions.withoutBaseOutput();
+            item = encodeRun(data, recorded, predictions);
+        }
         if (item.length > TaskItem.MAX_BYTES && recorded != null) {
             // Without the caller's copy of the reply, its digest still accepts an output in the recorded order.
             item = encodeRun(data, describeOriginal(data, false), predictions);

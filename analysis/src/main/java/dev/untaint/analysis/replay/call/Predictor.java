@@ -9,6 +9,7 @@ import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.analysis.replay.state.CallLinks;
 import dev.untaint.analysis.replay.state.SiteView;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.replay.CallExecution;
@@ -21,6 +22,7 @@ import dev.untaint.model.replay.StepShift;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.OpComparison;
+import dev.untaint.model.step.OutputDigests;
 import dev.untaint.protocol.task.ReplyShift;
 import dev.untaint.protocol.task.TaskItem;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -85,7 +87,16 @@ final class Predictor {
                 predictor.listValues(),
                 predictor.scannedSteps.toLongArray(),
                 listReplies(data),
-                listBaseOps(data));
+                listBaseOps(data),
+                findBaseOutput(data));
+    }
+
+    private static byte @Nullable [] findBaseOutput(CallData data) {
+        CallExecution base = data.findBaseExecution();
+        RecordedOutput output = base == null ? null : base.output();
+        return output != null && output.outcome() == Outcome.OK && OutputDigests.mayHaveHashOrder(output.body())
+                ? output.body()
+                : null;
     }
 
     private static List<Op> listBaseOps(CallData data) {
