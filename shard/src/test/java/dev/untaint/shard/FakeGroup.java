@@ -37,6 +37,7 @@ final class FakeGroup {
     final List<StreamMessage.RunMessage> runMessages = new ArrayList<>();
     final Set<Long> undoneIds = new HashSet<>();
     StreamSummary summary = StreamSummary.EMPTY;
+    Policy policy = Policy.EMPTY;
     int leaderReplica;
     int expiredEpoch;
     /** The group stalls after this many further appends with records. */
@@ -199,7 +200,7 @@ final class FakeGroup {
                 fence,
                 feed,
                 StreamMessage.ShardLayout.INITIAL,
-                Policy.EMPTY,
+                policy,
                 WorkShare.IDLE,
                 0,
                 0,

@@ -170,7 +170,7 @@ public final class FakeService implements ServiceCode {
         return hasEffectTypes && hasReconciler ? Set.of("payout") : Set.of();
     }
 
-    /** Adds the difference to field "n". The payloads "fail" and "hang" make it do that instead. */
+    /** Adds the difference to field "n". The payloads "fail", "hang" and "send" make it do that instead. */
     @Override
     public Execution createReconciliation(Invocation invocation, PayloadChange change) {
         String before = decodeAmount(change.before());
@@ -179,6 +179,7 @@ public final class FakeService implements ServiceCode {
                 switch (before) {
                     case "fail" -> createAdd(1, new StepResult.Fail(Outcome.HANDLER_FAILED, "invalid payload"));
                     case "hang" -> _ -> null;
+                    case "send" -> step -> createReturn(step.send("local", "k", "refund", new byte[0], 0));
                     case "memory" -> outOfMemoryCount-- > 0 ? _ -> StepResult.Defer.OUT_OF_MEMORY : createAdd(1, DONE);
                     default -> createAdd(Long.parseLong(decodeAmount(change.after())) - Long.parseLong(before), DONE);
                 });

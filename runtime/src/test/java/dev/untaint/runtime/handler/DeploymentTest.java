@@ -167,6 +167,25 @@ class DeploymentTest {
         assertThatThrownBy(() -> observed.deleteField(SELLER)).hasMessageContaining("would drop the members [iban]");
     }
 
+    /** Keeping the member and refusing the move would both be right. */
+    @Test
+    @ExpectedFailure(message = "the input of the callee")
+    void losesNoUnknownMemberOfAValueThatMovesToACallee() {
+        CommandRef<Seller, Void> archive = CommandRef.of("archive", "store", Seller.class);
+        fields.put("seller", LATER_SELLER);
+
+        StepResult result = runStep(createExecution(false, (context, _) -> {
+            Seller seller = context.get(SELLER);
+            context.delete(SELLER);
+            return context.call(archive, "ada", seller);
+        }));
+
+        String inputOrError = result instanceof StepResult.Call call
+                ? new String(call.targets().getFirst().input(), UTF_8)
+                : result.toString();
+        assertThat(inputOrError).as("the input of the callee").contains("iban");
+    }
+
     @Test
     void refusesToCopyOneOfTwoEqualObjectsWithoutItsUnknownMember() {
         Field<Sellers> field = Field.json("sellers", Sellers.class);

@@ -1,0 +1,84 @@
+package dev.untaint.shard;
+
+import static dev.untaint.shard.FakeService.DONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.model.repair.Fork;
+import dev.untaint.model.repair.Policy;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Repairs in a restored cluster, whose original may have run the same repairs until the release. */
+class RestoredPairingTest extends PairingFixture {
+    private static final long FORK_MILLIS = 60_000;
+
+    @BeforeEach
+    void defineRefund() {
+        service.define("refund", step -> {
+            step.emit("email", "refund".getBytes(UTF_8), 0);
+            return DONE;
+        });
+    }
+
+    @Test
+    void effectOfAChildOfTheBackupWaits() {
+        service.define("send", step -> FakeService.createReturn(step.send("local", "k", "refund", NO_INPUT, 500)));
+        submit("k", "send");
+        setFork();
+
+        advance(1_000);
+
+        assertRefundHasRun();
+        assertThat(listExecutedPayloads()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the executed payloads")
+    void effectOfAReconcilersChildWaits() {
+        Emitter emitter = execute("k", "payout", "send");
+        setFork();
+
+        repair(emitter.createRemoval());
+        advance(1_000);
+
+        assertRefundHasRun();
+        assertThat(listExecutedPayloads()).as("the executed payloads").containsExactly("send");
+    }
+
+    @Test
+    void removalReportsAHeldEmitOfTheBackupAsUnknown() {
+        Emitter emitter = execute("k", "email", "a");
+        repair(emitter.createRerun("a", "new"));
+        setFork();
+
+        assertThat(repair(emitter.createRemoval())).contains("UNKNOWN new -");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the rows of the removal")
+    void removalReportsAnEmitThatWasHeldAfterTheBackupAsUnknown() {
+        Emitter emitter = execute("k", "email", "a");
+        setFork();
+        assertThat(repair(emitter.createRerun("a", "new"))).contains("HELD - new");
+
+        assertThat(repair(emitter.createRemoval()))
+                .as("the rows of the removal")
+                .contains("UNKNOWN new -");
+    }
+
+    /** Ends the backup now. No effect waits for the release, but the original may run for {@link #FORK_MILLIS}. */
+    private void setFork() {
+        long restoreMillis = process.getWallMillis();
+        var fork = new Fork(restoreMillis, restoreMillis + FORK_MILLIS, 0);
+        group.policy = new Policy(1, List.of(), null, restoreMillis, false, List.of(fork), fork.releaseMillis(), false);
+        group.send(group.createDirective());
+        advance(10);
+    }
+
+    private void assertRefundHasRun() {
+        assertThat(getSteps()).anyMatch(step -> step.handler().equals("refund"));
+    }
+}
