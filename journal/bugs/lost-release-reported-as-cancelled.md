@@ -12,6 +12,7 @@ The effect is recorded before the emit's entry is deleted, so a crash between th
 
 **Cost.** A person must also decide on such rows that nobody had released.
 
-**What remains.** An emit that a queued repair of the backup holds has another id in each cluster. By the code, it is still `cancelled` if it is removed before its release.
+**What remains.** An emit that a queued repair of the backup holds has another id in each cluster. It is still `cancelled` if it is removed before its release.
+So is one that any repair after the backup holds. `RestoredPairingTest.removalReportsAnEmitThatWasHeldAfterTheBackupAsUnknown` is expected to fail.
 
 **Test.** `LostReplayTest.heldEmitWhoseReleaseIsLostIsUnknownAfterARemoval`.

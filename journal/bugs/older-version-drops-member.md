@@ -20,6 +20,7 @@ A repair still dropped the members when it ran such an operation again, because 
 members, as for a removed operation. So is one whose operation meets an unknown enum constant or subtype, which used to undo the field's readers or cancel the repair.
 
 **What remains.** An object that replaces another at the same path gets the member too, as a row keeps a column. A value that travels through another call or field loses it.
+A move to another field has been fixed since. `DeploymentTest.losesNoUnknownMemberOfAValueThatMovesToACallee` is expected to fail.
 
 **Cost.** One more decoding and encoding per operation on a JSON value, and per `set` after a read. It was not measured by itself.
 

@@ -9,4 +9,4 @@ After `release-effects` it pays the refund under another id, without a row in `b
 
 No fix was attempted.
 
-**Test.** None is in the build: the two clusters took about 18 s on a busy machine.
+**Test.** `RestoredPairingTest.effectOfAReconcilersChildWaits` is expected to fail. The test with two clusters took about 18 s on a busy machine, and is not in the build.
