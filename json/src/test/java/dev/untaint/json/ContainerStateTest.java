@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.api.HandlerFailedException;
+import dev.untaint.faults.ExpectedFailure;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -121,6 +124,38 @@ class ContainerStateTest {
         assertThat(new CanonicalJson().decode(json, type).getValue()).isEqualTo(value);
         assertThat(JsonCodec.decode(StoredJson.encodeCallInput(value, type), type))
                 .isEqualTo(value);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the credit of the copy")
+    void losesNoFieldOfAListClassInAMemberThatIsDeclaredAsAList() {
+        Items copy = storeOrKeep(new Items(createBasket(5)), Items.class);
+
+        assertThat(copy.items instanceof Basket basket ? basket.creditCents : 0)
+                .as("the credit of the copy")
+                .isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the value in the copy")
+    void losesNoComparatorThatEquatesUnequalKeys() {
+        Map<String, String> values = new TreeMap<>(Comparator.comparing(String::strip));
+        values.put("host", "shop");
+
+        Headers copy = storeOrKeep(new Headers(values), Headers.class);
+
+        assertThat(copy.values.get(" host")).as("the value in the copy").isEqualTo("shop");
+    }
+
+    /** Returns what reads back, or {@code value} itself if it is refused, which loses nothing. */
+    private static <T> T storeOrKeep(T value, Class<T> type) {
+        try {
+            byte[] json = new CanonicalJson().encodeVerified(value, type, null).json();
+            return type.cast(Objects.requireNonNull(
+                    new CanonicalJson().decode(json, type).getValue()));
+        } catch (HandlerFailedException _) {
+            return value;
+        }
     }
 
     private static Cart createCart(long creditCents) {
