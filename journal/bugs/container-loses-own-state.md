@@ -7,4 +7,4 @@
 - **Left.** A comparator other than `CASE_INSENSITIVE_ORDER` or a `Collator` that equates unequal elements, in an unordered member, is dropped. So are the fields of a direct implementation of `List`
   in a member that is declared as `List`: they cannot be told from those that hold a library's elements. The access order of a `LinkedHashMap` has no accessor.
 - **Cost.** One more walk over a passed value that has containers. The time was not measured. A replay stops an earlier request that has stored such a value.
-- **Test.** `ContainerStateTest`.
+- **Test.** `ContainerStateTest`. Two of its tests show the comparator and the `List`, and are expected to fail.

@@ -11,4 +11,4 @@
 **What is left.** Such a row is open until it is signed off, even if a redelivery had closed it. Copying the refusals to the new shard was rejected:
 a successful delivery that has expired is retained only by the source, so the new group could still ask for it.
 
-**Test.** `RedeliveryTest.rowIsUncertainAfterASplitHasMovedItsKeyToAnotherGroup`.
+**Test.** `RedeliveryTest.rowIsUncertainAfterASplitHasMovedItsKeyToAnotherGroup`. `rowThatARedeliveryHasClosedStaysClosedAfterASplit` is expected to fail.

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.analysis.report.worklist.MissingConsequences.State;
 import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
@@ -177,6 +178,20 @@ class RedeliveryTest {
 
     @Test
     void rowIsUncertainAfterASplitHasMovedItsKeyToAnotherGroup() {
+        splitAfterRedelivery();
+
+        assertThat(listStates()).containsExactly(State.UNCERTAIN);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the open rows after the split")
+    void rowThatARedeliveryHasClosedStaysClosedAfterASplit() {
+        splitAfterRedelivery();
+
+        assertThat(listStates()).as("the open rows after the split").isEmpty();
+    }
+
+    private void splitAfterRedelivery() {
         target = IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> new ServiceKey(A.service(), "k" + index))
                 .filter(key -> Topology.getSplitHash(key.key()) > Integer.MAX_VALUE / 2)
@@ -184,6 +199,7 @@ class RedeliveryTest {
                 .orElseThrow();
         refuseMessage(ClusterOptions.LONG_RETENTION_MILLIS);
         assertThat(deliverMessage(add(8))).isEqualTo(Outcome.OK);
+        assertThat(listStates()).isEmpty();
         DurableState state = scenario.getCluster().getDurableState();
         int version = state.getTopology().getVersion();
 
@@ -194,8 +210,6 @@ class RedeliveryTest {
                         0, new MetadataCommand.ChangeLayout(state.getTopology().createSplit(0, shard)));
         scenario.waitUntil("the split is complete", () -> state.getTopology().getVersion() > version);
         scenario.runFor(1_000);
-
-        assertThat(listStates()).containsExactly(State.UNCERTAIN);
     }
 
     private void waitForExpiry() {
