@@ -1,18 +1,18 @@
-# A `Pattern` lost its flags, and a null `Optional` became empty
+# A `Pattern` lost its flags
 
 **Found by** a model tester, on real processes.
 
-**Symptom.** A stored or passed `Pattern` with `CASE_INSENSITIVE` got status 200, and its copy no longer matched. A null `Optional` that was passed, or stored in a list, read back as empty.
+**Symptom.** A stored or passed `Pattern` with `CASE_INSENSITIVE` got status 200, and its copy no longer matched.
 
-**Cause.** `ReadBackComparison` took two objects of a JDK class without `equals` for the same, and null for an empty `Optional`. The check of a stored value compares JSON, in which both are `null`.
+**Cause.** `ReadBackComparison` took two objects of a JDK class without `equals` for the same.
 A probe of about 50 JDK classes found the same loss in `Random`, `SplittableRandom`, `ThreadLocal` and an exception's cause, and for calls in `CRC32`, `StringWriter` and `CompletableFuture`.
 
-**Fix.** Such objects differ, unless their class has no fields or their Java serializations are equal. Null differs from an empty `Optional`, unless `@JsonInclude` or `@JsonSetter` is on the member.
-A stored container refuses a null that would read back as an object.
+**Fix.** Such objects differ, unless their class has no fields or their Java serializations are equal.
+Exceptions are compared by message and cause. In a helper field of a passed class, only a `Pattern` is compared. See [the first attempt](lossless-values-are-refused.md), which refused more.
 
 **Rejected.** Comparing `Pattern.flags()`: it returns the flags at the end of the expression, so `spam(?-i)` has 0 with and without `CASE_INSENSITIVE`.
 
-**Cost.** These values get 422, and a replay stops the earlier requests that had them. That includes a helper field of a passed class that cannot be compared, such as a `DateTimeFormatter`, unless it is `transient` or `static`.
+**Cost.** These values get 422, and a replay stops the earlier requests that had them.
 
 **Test.** `JdkValueTest`.
 

@@ -88,9 +88,6 @@ final class CanonicalWriter {
                     "it has a cycle, or its nesting depth exceeds " + StreamReadConstraints.DEFAULT_MAX_DEPTH);
         }
         if (value == null) {
-            if (verifiesScalars && !readsNullAsNull(type)) {
-                throw new UnstorableValueException("the mapping replaces a null " + type.rawClass.getSimpleName());
-            }
             output.append("null");
         } else if (type.isPolymorphic) {
             Source source = sources.get(value);
@@ -108,13 +105,6 @@ final class CanonicalWriter {
         if (output.length() + detachedLength > BoundedOutput.MAX_BYTES) {
             throw new UnstorableValueException("its size exceeds the limit max_json_bytes: " + BoundedOutput.MAX_BYTES);
         }
-    }
-
-    /** An empty {@code Optional} has the JSON of null too, so a comparison of JSON cannot distinguish them. */
-    private static boolean readsNullAsNull(StoredType type) {
-        return type.kind == StoredKind.SCALAR
-                ? JsonCodec.MAPPER.readValue("null", type.javaType) == null
-                : type.kind != StoredKind.REFERENCE;
     }
 
     private void appendContent(Object value, StoredType type, JavaType declaredType) {

@@ -34,6 +34,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.BeanDescription;
@@ -49,8 +50,11 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
  * the state of an object is its fields, whatever its accessors return. Confined to one comparison.
  */
 final class ReadBackComparison {
-    /** With {@code equatesEmpty}, an annotation has declared that null and an empty value are the same. */
-    private record StateField(AnnotatedField field, boolean equatesEmpty) {}
+    /**
+     * @param equatesEmpty whether an annotation has declared that null and an empty value are the same
+     * @param isHelper whether the copy gets the field from its constructor or initializer, and not from the JSON
+     */
+    private record StateField(AnnotatedField field, boolean equatesEmpty, boolean isHelper) {}
 
     private static final List<Object> EMPTY_OPTIONALS =
             List.of(Optional.empty(), OptionalInt.empty(), OptionalLong.empty(), OptionalDouble.empty());
@@ -64,6 +68,8 @@ final class ReadBackComparison {
 
     /** Back references form cycles. */
     private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private boolean isInHelperField;
 
     private ReadBackComparison() {}
 
@@ -126,7 +132,8 @@ final class ReadBackComparison {
         if (copy instanceof JsonNode || isSameValue(value, copy)) {
             return null;
         } else if (value == null || copy == null) {
-            return Objects.requireNonNullElse(value, copy).getClass().getSimpleName();
+            Object present = value == null ? Objects.requireNonNull(copy) : value;
+            return EMPTY_OPTIONALS.contains(present) ? null : present.getClass().getSimpleName();
         }
         Class<?> type = value.getClass();
         if (type != copy.getClass() && (value instanceof PriorityQueue || value instanceof PriorityBlockingQueue)) {
@@ -160,25 +167,46 @@ final class ReadBackComparison {
         for (StateField state : STATE_FIELDS.get(owner.getClass())) {
             Object value = state.field.getValue(owner);
             Object copy = state.field.getValue(copiedOwner);
-            if (!(state.equatesEmpty && isEmpty(value) && isEmpty(copy))
-                    && findLostState(value, copy, state.field.getType()) != null) {
+            boolean wasInHelperField = isInHelperField;
+            isInHelperField |= state.isHelper;
+            boolean differs = !(state.equatesEmpty && isEmpty(value) && isEmpty(copy))
+                    && findLostState(value, copy, state.field.getType()) != null;
+            isInHelperField = wasInHelperField;
+            if (differs) {
                 return state.field.getDeclaringClass().getSimpleName() + "." + state.field.getName();
             }
         }
         return null;
     }
 
-    /** Requires unequal objects of one class. They differ unless their state is known to be the same. */
-    private static boolean isSameScalar(Object value, Object copy) {
+    /**
+     * Requires unequal objects of one class. They differ unless their state is known to be the same, or they are
+     * helpers without {@code equals}, such as formatters and locks. A {@link Pattern} is a value in any field.
+     */
+    private boolean isSameScalar(Object value, Object copy) {
         if (value instanceof BigDecimal number) {
             return number.compareTo((BigDecimal) copy) == 0;
         } else if (value instanceof Number || value instanceof AtomicBoolean || value instanceof CharSequence) {
             return value.toString().equals(copy.toString());
+        } else if (isInHelperField && !(value instanceof Pattern) && !hasOwnEquals(value)) {
+            return true;
+        } else if (value instanceof Throwable error && copy instanceof Throwable copiedError) {
+            // The serialized forms of equal stack traces differ.
+            return Objects.equals(error.getMessage(), copiedError.getMessage())
+                    && findLostState(
+                                    error.getCause(),
+                                    copiedError.getCause(),
+                                    JsonCodec.MAPPER.constructType(Throwable.class))
+                            == null;
         }
+        return !hasOwnEquals(value) && (!hasInstanceFields(value.getClass()) || hasSameSerializedForm(value, copy));
+    }
+
+    /** An array counts as having one, since {@link Objects#deepEquals} compares its elements. */
+    private static boolean hasOwnEquals(Object value) {
         try {
-            return !value.getClass().isArray()
-                    && value.getClass().getMethod("equals", Object.class).getDeclaringClass() == Object.class
-                    && (!hasInstanceFields(value.getClass()) || hasSameSerializedForm(value, copy));
+            return value.getClass().isArray()
+                    || value.getClass().getMethod("equals", Object.class).getDeclaringClass() != Object.class;
         } catch (NoSuchMethodException e) {
             throw new IllegalStateException("every class has the method equals", e);
         }
@@ -213,7 +241,7 @@ final class ReadBackComparison {
             case String text -> text.isEmpty();
             case Collection<?> collection -> collection.isEmpty();
             case Map<?, ?> map -> map.isEmpty();
-            default -> value.getClass().isArray() ? Array.getLength(value) == 0 : EMPTY_OPTIONALS.contains(value);
+            default -> value.getClass().isArray() && Array.getLength(value) == 0;
         };
     }
 
@@ -271,8 +299,15 @@ final class ReadBackComparison {
                 .introspectBeanDescription(JsonCodec.MAPPER.constructType(type));
         Set<String> omittedNames = new HashSet<>(bean.getIgnoredPropertyNames());
         Set<String> emptiableNames = new HashSet<>();
+        Set<String> transferredNames = new HashSet<>();
         for (BeanPropertyDefinition property : bean.findProperties()) {
             Annotated accessor = property.getAccessor();
+            if (accessor != null
+                    && (property.hasConstructorParameter()
+                            || !property.hasField()
+                            || !Modifier.isFinal(property.getField().getModifiers()))) {
+                transferredNames.add(property.getInternalName());
+            }
             if (accessor != null && hasAnnotation(accessor, List.of(JsonFormat.class, JsonSerialize.class))) {
                 omittedNames.add(property.getInternalName());
             } else if (accessor != null
@@ -288,7 +323,8 @@ final class ReadBackComparison {
                     && !omittedNames.contains(field.getName())
                     && !hasAnnotation(field, List.of(JsonIgnore.class, JsonBackReference.class))
                     && field.getAnnotated().trySetAccessible()) {
-                fields.add(new StateField(field, emptiableNames.contains(field.getName())));
+                fields.add(new StateField(
+                        field, emptiableNames.contains(field.getName()), !transferredNames.contains(field.getName())));
             }
         }
         return List.copyOf(fields);

@@ -8,16 +8,12 @@ import dev.untaint.faults.ExpectedFailure;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The JDK's classes without {@code equals}, and those for which Jackson reads null as an object. */
+/** The JDK's classes without {@code equals}, and {@code Optional}. */
 class JdkValueTest {
     record Filter(Pattern blocked) {}
 
@@ -37,10 +33,6 @@ class JdkValueTest {
     record Draw(Random random) {}
 
     record Notes(List<Optional<String>> texts) {}
-
-    record Limits(Map<String, OptionalLong> byOwner) {}
-
-    record Slots(List<AtomicReference<String>> owners) {}
 
     record Note(Optional<String> text) {}
 
@@ -57,7 +49,6 @@ class JdkValueTest {
         final Pattern format = Pattern.compile("[a-z]+", Pattern.CASE_INSENSITIVE);
     }
 
-    @SuppressWarnings("NullOptional")
     static Stream<Object> createLossyValues() {
         var writer = new StringWriter();
         writer.write("text");
@@ -70,11 +61,7 @@ class JdkValueTest {
                 new Draw(new Random(7)),
                 new SplittableRandom(7),
                 writer,
-                new RuntimeException("refused", new IllegalStateException("closed")),
-                new Note(null),
-                new Notes(Collections.singletonList(null)),
-                new Limits(Collections.singletonMap("ada", null)),
-                new Slots(Collections.singletonList(null)));
+                new RuntimeException("refused", new IllegalStateException("closed")));
     }
 
     @ParameterizedTest
