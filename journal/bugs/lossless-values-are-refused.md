@@ -15,4 +15,4 @@ In a field that the JSON does not set, a JDK object without `equals` passes, as 
 
 **Limit.** A null `Optional` reads back as empty. A helper that differs from its initializer's, such as a seeded `Random` in a field without a getter, is replaced without an error. The manual says both.
 
-**Test.** `LosslessValueTest`.
+**Test.** `LosslessValueTest`. Its `refusesAHelperFieldThatDiffersFromItsInitializer` is expected to fail.

@@ -3,7 +3,9 @@ package dev.untaint.json;
 import static dev.untaint.json.StoredJsonTest.encodeSentValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.untaint.faults.ExpectedFailure;
 import java.beans.PropertyChangeSupport;
 import java.security.SecureRandom;
 import java.time.format.DateTimeFormatter;
@@ -37,6 +39,11 @@ class LosslessValueTest {
         final Random random = new SecureRandom();
         Pattern filter = Pattern.compile("spam");
         public Random draw = null;
+    }
+
+    static final class Lottery {
+        public int ticketCount = 100;
+        Random random = new Random(1);
     }
 
     @Test
@@ -85,6 +92,17 @@ class LosslessValueTest {
 
         assertThatThrownBy(() -> encodeSentValue(filtered, Invoice.class)).hasMessageContaining("Invoice.filter");
         assertThatThrownBy(() -> encodeSentValue(seeded, Invoice.class)).hasMessageContaining("Invoice.draw");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the refusal of the replaced helper field")
+    void refusesAHelperFieldThatDiffersFromItsInitializer() {
+        var lottery = new Lottery();
+        lottery.random = new Random(7);
+
+        assertThat(catchThrowable(() -> encodeSentValue(lottery, Lottery.class)))
+                .as("the refusal of the replaced helper field")
+                .hasMessageContaining("Lottery.random");
     }
 
     private static void assertJson(Object value, String expectedJson) {
