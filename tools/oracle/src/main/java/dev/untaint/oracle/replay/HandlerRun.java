@@ -63,14 +63,17 @@ final class HandlerRun implements AutoCloseable {
     }
 
     private boolean compareSteps(CallTrace trace) {
+        // A shard learns of a retirement with a delay, and a refused send ends its call with INVALID_REQUEST.
+        boolean mayHaveRefusedSend = trace.reply == null || trace.reply.status() == Reply.Status.INVALID_REQUEST;
         for (int index = 0; index < trace.steps.size(); index++) {
             StepTrace step = trace.steps.get(index);
             // A step that exceeds the limit has observed all fields.
             int fieldLimit = trace.hasRecord && step.actions().contains(new Action.GetAll())
                     ? application.getMaxFieldsPerKey()
                     : Integer.MAX_VALUE;
+            Order refusalOrder = mayHaveRefusedSend ? step.order() : null;
             StepAccess.Result result =
-                    runStep(trace, index, step.readFields(), step.order(), step.timeMillis(), fieldLimit);
+                    runStep(trace, index, step.readFields(), refusalOrder, step.timeMillis(), fieldLimit);
             Reply expected = index == trace.steps.size() - 1 ? trace.reply : null;
             // The message of a failure may depend on the ids of discarded sends, which no record has.
             boolean hasSameEnd = switch (result.end()) {
