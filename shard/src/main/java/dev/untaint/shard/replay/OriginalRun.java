@@ -144,13 +144,17 @@ final class OriginalRun extends HandlerRun {
         return recordedOp.after();
     }
 
-    /** A shard learns of a retirement with a delay, so a send that the record has was accepted whatever its time. */
+    /**
+     * A shard learns of a retirement with a delay, so a send that the record has was accepted whatever its time. So was
+     * one of a call that has ended with another outcome than a refusal's, although a failed step records no sends.
+     */
     @Override
     public void checkSend(String service, String key, String handler, byte[] childInput) {
         super.checkSend(service, key, handler, childInput);
         TaskItem.OriginalStep record = getRecord();
         long timestamp = Math.max(record.timestamp(), Timestamps.createFirst(record.timeMillis()));
-        if (context.deployments().getServiceState(service, timestamp) == ServiceState.RETIRED
+        if ((recorded.outcome() == null || recorded.outcome() == Outcome.INVALID_REQUEST)
+                && context.deployments().getServiceState(service, timestamp) == ServiceState.RETIRED
                 && record.ops().stream()
                         .noneMatch(op ->
                                 op instanceof Op.Send send && send.service().equals(service))) {

@@ -18,6 +18,8 @@ import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.PlacementMessage;
+import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
@@ -144,6 +146,32 @@ class RetirementTest {
         scenario.assertPromisesHold();
     }
 
+    /** The shard of {@code A} has not learned of the retirement, and the failed step's record lacks its send. */
+    @Test
+    void replayReproducesAFailedStepWhoseSendWasAcceptedAfterTheRetirement() {
+        List<Instruction> failing =
+                List.of(new Instruction.Send(Program.createCommand(B, add(1)), 0), new Instruction.Fail());
+        scenario.runCommand(FORGER, A, set(-1));
+        Program callee =
+                Program.createCommand(A, Scenario.GET, new Instruction.Choose(List.of(List.of(add(5)), failing)));
+        var updates = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.FromGroup
+                || envelope.message() instanceof PlacementMessage.Update);
+        submitRetirement(true);
+        scenario.runFor(20);
+        ClientRequest request = scenario.startCommand(USER, A, new Instruction.Call(List.of(callee), true));
+        scenario.runFor(20);
+        updates.release();
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.OK);
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Step.class))
+                .anyMatch(step -> step.details().callOutcome() == Outcome.HANDLER_FAILED);
+        setRetired(false);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(A)).as("the write of the rerun").isEqualTo(new Value.Int(5));
+        scenario.assertPromisesHold();
+    }
+
     private Outcome runKeyedCommand(String idempotencyKey) {
         return scenario.waitForOutcome(scenario.getSimulation()
                 .getClients()
@@ -155,9 +183,13 @@ class RetirementTest {
     }
 
     private void setRetired(boolean isRetired) {
+        submitRetirement(isRetired);
+        scenario.runFor(1_000);
+    }
+
+    private void submitRetirement(boolean isRetired) {
         scenario.getSimulation()
                 .getAdministrator()
                 .submitAfter(0, new MetadataCommand.ChangeLayout(new LayoutChange.SetRetired(B.service(), isRetired)));
-        scenario.runFor(1_000);
     }
 }
