@@ -14,6 +14,7 @@ import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
 import dev.untaint.faults.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,7 +32,10 @@ class ReplayExplanationTest {
     private static final CommandRef<Void, Void> COUNT_FIELDS = CommandRef.of("shop", "count_fields", Void.class);
     private static final CommandRef<Void, Void> CALL_IF_UNSET = CommandRef.of("shop", "call_if_unset", Void.class);
     private static final CommandRef<Void, Void> ASK_IF_SET = CommandRef.of("shop", "ask_if_set", Void.class);
+    private static final CommandRef<Void, Void> START_CHILD = CommandRef.of("shop", "start_child", Void.class);
+    private static final CommandRef<Void, Void> COPY_LATER = CommandRef.of("shop", "copy_later", Void.class);
     private static final QueryRef<Void, Long> GET_RATE = QueryRef.of("shop", "get_rate", Long.class);
+    private static final QueryRef<Void, Long> GET_PRICE = QueryRef.of("shop", "get_price", Long.class);
     private static final QueryRef<Void, Long> GET_TAX = QueryRef.of("shop", "get_tax", Long.class);
 
     private static TestCluster cluster;
@@ -71,6 +75,16 @@ class ReplayExplanationTest {
                                 },
                                 PUBLIC,
                                 RESUBMITTABLE)
+                        .voidCommand(START_CHILD, (context, _) -> context.send(COPY_LATER, context.key(), null), PUBLIC)
+                        .voidCommand(
+                                COPY_LATER,
+                                (context, _) -> {
+                                    long rate = context.getOrDefault(RATE, 0L);
+                                    context.set(PRICE, rate);
+                                    context.sleep(Duration.ofSeconds(5 * rate));
+                                },
+                                RESUBMITTABLE)
+                        .query(GET_PRICE, context -> context.getOrDefault(PRICE, 0L), PUBLIC)
                         .query(GET_RATE, context -> context.getOrDefault(RATE, 0L), PUBLIC)
                         .query(GET_TAX, context -> context.callExternal(taxes, 3L), PUBLIC)
                         .build());
@@ -114,6 +128,24 @@ class ReplayExplanationTest {
     }
 
     @Test
+    void followsAReplacementToTheAbortedChild() throws InterruptedException {
+        cluster.call("sybil", SET_RATE, "sleeper", 85L);
+        cluster.call("frank", START_CHILD, "sleeper", null);
+        while (cluster.call("observer", GET_PRICE, "sleeper", null) != 85) {
+            Thread.sleep(10);
+        }
+        String repairId = replay("sybil");
+
+        String replacementId = cluster.getAdminClient()
+                .getList(AdminClient.getRepairPath(repairId) + "/new-children")
+                .getFirst()
+                .path("request_id")
+                .asString();
+
+        assertThat(explainRequest(repairId, replacementId)).containsExactly("frank sent", "frank read", "sybil marked");
+    }
+
+    @Test
     void listsOnlyTheExternalCallsThatARerunAndItsCalleeOmit() throws InterruptedException {
         cluster.call("oscar", SET_RATE, "sale", 85L);
         cluster.call("dave", ASK_IF_SET, "sale", null);
@@ -153,8 +185,12 @@ class ReplayExplanationTest {
     }
 
     private static List<String> explain(String repairId, String principal) throws InterruptedException {
+        return explainRequest(repairId, findRequestId(principal));
+    }
+
+    private static List<String> explainRequest(String repairId, String requestId) throws InterruptedException {
         return cluster.getAdminClient()
-                .get(AdminClient.getRepairPath(repairId) + "/explain?request_id=" + findRequestId(principal))
+                .get(AdminClient.getRepairPath(repairId) + "/explain?request_id=" + requestId)
                 .path("chain")
                 .valueStream()
                 .map(link -> link.at("/request/principal").asString() + " "

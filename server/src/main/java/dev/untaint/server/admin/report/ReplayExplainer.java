@@ -7,6 +7,8 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.replay.CallRevision;
+import dev.untaint.model.replay.ChildBinding;
+import dev.untaint.model.replay.DerivedIds;
 import dev.untaint.model.replay.Difference;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StopReason;
@@ -82,10 +84,12 @@ final class ReplayExplainer {
      * What one group knows of a request: its {@link Closure#findCause}, and the row of its root call.
      *
      * @param removalId the earlier repair by which it was removed before this one, or 0
+     * @param replacedId the aborted child that the request replaces, or {@link Ids#NONE}
      */
     private record Finding(
             long cause,
             long removalId,
+            long replacedId,
             boolean revised,
             @Nullable ObjectNode root,
             @Nullable Stop stop,
@@ -103,6 +107,7 @@ final class ReplayExplainer {
             return new Finding(
                     Math.max(cause, other.cause),
                     Math.max(removalId, other.removalId),
+                    replacedId == Ids.NONE ? other.replacedId : replacedId,
                     revised || other.revised,
                     root == null ? other.root : root,
                     stop == null ? other.stop : stop,
@@ -153,7 +158,7 @@ final class ReplayExplainer {
                 id = appendEarlierChain(repairId, finding, id, chain);
                 break;
             } else {
-                Link link = createLink(finding, id);
+                Link link = createLink(repairId, finding, id);
                 chain.add(Json.MAPPER.valueToTree(link));
                 id = Ids.parseRequestId(Objects.requireNonNullElse(link.causeRequestId, ""));
             }
@@ -203,7 +208,7 @@ final class ReplayExplainer {
                 .orElseThrow();
     }
 
-    private Link createLink(Finding finding, long requestId) throws InterruptedException {
+    private Link createLink(long repairId, Finding finding, long requestId) throws InterruptedException {
         String id = Ids.formatRequestId(requestId);
         long cause = finding.cause == MemberBatch.DROPPED ? Closure.NO_CAUSE : finding.cause;
         ObjectNode request = new Lookups(services.groups())
@@ -222,7 +227,12 @@ final class ReplayExplainer {
         if (cause == MemberBatch.UNSENT
                 || (parentId != Ids.NONE
                         && (first == null || first.kind == Difference.Kind.INPUT || cause == parentId))) {
-            return new Link(request, result, "sent", Json.formatRequestId(parentId), null, finding.stop);
+            // A replacement has the parent of the aborted child, which the repair need not change.
+            long senderId = finding.replacedId == Ids.NONE
+                            || readFinding(repairId, parentId).isChanged()
+                    ? parentId
+                    : finding.replacedId;
+            return new Link(request, result, "sent", Json.formatRequestId(senderId), null, finding.stop);
         }
         long sourceId = first != null
                 ? first.sourceId
@@ -240,6 +250,7 @@ final class ReplayExplainer {
             new Finding(
                     source.closure().findCause(requestId),
                     removal == null ? 0 : removal.repairId(),
+                    Ids.NONE,
                     false,
                     null,
                     null,
@@ -270,7 +281,7 @@ final class ReplayExplainer {
                 : null;
         Difference difference = found.difference();
         if (difference == null || !found.hasSource()) {
-            return new Finding(Closure.NO_CAUSE, 0, true, root, stop, null);
+            return new Finding(Closure.NO_CAUSE, 0, findReplacedId(call), true, root, stop, null);
         }
         Via via = difference.field().isEmpty()
                 ? null
@@ -286,10 +297,20 @@ final class ReplayExplainer {
         return new Finding(
                 Closure.NO_CAUSE,
                 0,
+                findReplacedId(call),
                 true,
                 root,
                 stop,
                 new Candidate(difference.kind(), timestamp, call.path(), difference.sourceId(), via));
+    }
+
+    private static long findReplacedId(CallRevision call) {
+        ChildBinding binding = call.binding();
+        return binding != null
+                        && DerivedIds.deriveReplacementId(binding.sender().requestId())
+                                == call.request().id()
+                ? binding.sender().requestId()
+                : Ids.NONE;
     }
 
     private void sendWriter(Context context) {
