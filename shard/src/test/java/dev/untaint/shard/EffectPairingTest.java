@@ -8,7 +8,9 @@ import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.FeedItem;
+import dev.untaint.model.step.Limits;
 import dev.untaint.protocol.message.InspectionMessage;
+import dev.untaint.shard.stream.ShardOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -315,6 +317,32 @@ class EffectPairingTest extends PairingFixture {
         assertThat(service.executions)
                 .map(execution -> execution.effectId())
                 .containsExactly(emitter.getEffectId(), emitter.getEffectId());
+    }
+
+    @Test
+    void effectThatIsReleasedUnderItsIdIsNotAlsoLoadedFromItsSpilledEntry() {
+        options = new ShardOptions(Limits.DEFAULTS, true, 1 << 20, 10_000);
+        crashAndRestart();
+        String payload = "a".repeat(1 << 20);
+        Emitter emitter = emit("k", "email", 0, payload);
+        int failureCount = 8;
+        while (service.executions.size() < failureCount) {
+            int attemptCount = service.executions.size();
+            service.executions.getLast().onCompletion().accept(false);
+            while (service.executions.size() == attemptCount) {
+                advance(100);
+            }
+        }
+        // The entry is spilled during the backoff, which is now 10 s.
+        service.executions.getLast().onCompletion().accept(false);
+        advance(100);
+        repair(emitter.createMember());
+        repair(emitter.createRerun(payload));
+
+        assertThat(release(emitter.getEffectId())).containsExactly(emitter.getEffectId());
+        advance(15_000);
+
+        assertThat(service.executions).hasSize(failureCount + 1);
     }
 
     @Test

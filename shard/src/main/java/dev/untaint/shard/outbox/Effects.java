@@ -388,7 +388,8 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
 
     @Override
     public boolean adoptEntry(PendingEffect entry) {
-        boolean pending = !removalPositions.containsKey(entry.id);
+        // A removal leaves a spilled entry in its queue, and a release can add the same id again.
+        boolean pending = !removalPositions.containsKey(entry.id) && !entries.containsKey(entry.id);
         if (pending) {
             entries.put(entry.id, entry);
         }
