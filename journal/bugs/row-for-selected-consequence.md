@@ -6,8 +6,9 @@
 
 **Cause.** The repetition of a [failed and undone consequence](repeated-failure-is-dropped-without-row.md) records a refusal. The shard does not know why the run is undone, and every refusal gave a row.
 
-**Fix.** A refusal does not count while a failed delivery with the same cause, key, handler and input is removed because a selector matches it. Such a delivery is retained when it expires.
+**Fix.** A refusal gives only an `uncertain_consequence` row while a failed delivery with the same cause, key, handler and input is removed because a selector matches it. Such a delivery is retained when it expires.
+The first fix omitted the row, which [hid an honest message](selected-copy-hides-honest-refusal.md).
 
 **Limit.** A refusal has no principal. So a command that gets 409 for its cause, without an earlier run, has a row whoever has sent it.
 
-**Test.** `RedeliveryTest.repetitionOfAFailedAndSelectedDeliveryHasNoRow`. `MissingConsequenceInvariant` expects no row for such a refusal.
+**Test.** `RedeliveryTest.repetitionOfAFailedAndSelectedDeliveryHasAnUncertainRow`.

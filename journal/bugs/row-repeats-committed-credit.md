@@ -8,7 +8,7 @@ It had an open `missing_consequence` row, so the operator sent it again, and the
 **Cause.** `MissingConsequences` knew two states, succeeded and missing. A command that fails keeps its earlier steps.
 
 **Fix.** A row asks for a message only if no write of any delivery can stand. A delivery that is not removed, and is unfinished or fails after its first step, gives the row the status `uncertain_consequence`.
-The number of steps decides, since the group that lists the row cannot see a callee's writes in another group. A sign-off names such rows by id, so a change of status opens none.
+The number of steps decides, since the group that lists the row cannot see a callee's writes in another group. A sign-off names such rows by id, so a change of status opens none, but [each such delivery does](signed-row-ignores-partial-redelivery.md).
 
 Omitting the row was rejected: a message whose only delivery fails in a replay, before its credit, would be lost unlisted.
 

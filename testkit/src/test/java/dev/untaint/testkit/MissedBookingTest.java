@@ -279,6 +279,39 @@ class MissedBookingTest {
     }
 
     @Test
+    void signedRowOpensAgainAfterEachRedeliveryThatFailsAfterACall() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            relayPermits.release(Integer.MAX_VALUE);
+            forgeRate(cluster, "ada", PUBLISH);
+            String token = tokens.take();
+            String removalId = runRepair(cluster, RepairRequest.remove(Selector.ofPrincipal("attacker")));
+            assertThat(consumeMessage(cluster, token, RELAY, -99)).isEqualTo(409);
+            String revertId = runRepair(cluster, RepairRequest.revert(removalId));
+            String path = AdminClient.getRepairPath(revertId) + "/worklist";
+
+            for (int attempt = 0; attempt < 2; attempt++) {
+                var row = cluster.getAdminClient().getList(path).getFirst();
+                Map<String, Object> signOff = Map.of(
+                        "effect_ids", List.of(row.path("effect_id").asString()),
+                        "reviewed_digest", row.path("digest").asLong(),
+                        "note", "Booked");
+                cluster.getAdminClient().post(path + "/sign-offs", signOff);
+                assertThat(listOpenRows(cluster, revertId)).isEmpty();
+
+                assertThat(consumeMessage(cluster, token, RELAY, -99)).isEqualTo(422);
+
+                assertThat(listOpenRows(cluster, revertId)).containsExactly("uncertain_consequence relay -99");
+                assertThat(cluster.getAdminClient()
+                                .getList(path)
+                                .getFirst()
+                                .path("digest")
+                                .asLong())
+                        .isNotEqualTo(row.path("digest").asLong());
+            }
+        }
+    }
+
+    @Test
     void replayListsAnUndoneConsequenceOfAnUnchangedEffectUntilItIsRestored() throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
             String replayId = moveEmitToAnotherRequest(cluster, "ada", "attacker");

@@ -161,7 +161,7 @@ class RedeliveryTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void repetitionOfAFailedAndSelectedDeliveryHasNoRow(boolean hasExpired) {
+    void repetitionOfAFailedAndSelectedDeliveryHasAnUncertainRow(boolean hasExpired) {
         emitMessage(hasExpired ? SHORT_RETENTION_MILLIS : ClusterOptions.LONG_RETENTION_MILLIS);
         Instruction[] instructions = {GET, new Instruction.Fail()};
         assertThat(scenario.waitForOutcome(startDelivery("key", instructions))).isEqualTo(Outcome.HANDLER_FAILED);
@@ -172,7 +172,7 @@ class RedeliveryTest {
             waitForExpiry();
         }
 
-        assertThat(listStates()).isEmpty();
+        assertThat(listStates()).containsExactly(State.UNCERTAIN);
         scenario.assertPromisesHold();
     }
 

@@ -15,6 +15,8 @@ import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -78,7 +80,8 @@ public final class MissingConsequences {
         MISSING,
         /**
          * A delivery that does not succeed, but whose earlier steps or callees may have written. Or its key now belongs
-         * to another group, so its deliveries are unknown.
+         * to another group, so its deliveries are unknown. Or its only refusals have the input of a failed command
+         * that a selector matches, so that input may be forged.
          */
         UNCERTAIN,
         /** A delivery that succeeds. */
@@ -87,7 +90,11 @@ public final class MissingConsequences {
 
     /** Gets each message once. */
     public interface Visitor {
-        void visit(Message message, State state);
+        /**
+         * {@code deliveryDigest} is a hash of the deliveries that may have made a part of their writes, and of how they
+         * have ended. It is 0 if there is none.
+         */
+        void visit(Message message, State state, long deliveryDigest);
     }
 
     /** The records besides the history's commands. Each method may be called repeatedly. */
@@ -137,6 +144,20 @@ public final class MissingConsequences {
         boolean mayHaveWrites() {
             long cause = findRemovalCause(Integer.MAX_VALUE);
             return cause == FAILED_AFTER_STEP || cause == UNFINISHED;
+        }
+
+        /** Returns whether {@link #mayHaveWrites} holds, or has held for a run since {@code firstEpoch}. */
+        boolean mayHaveWrittenSince(int firstEpoch) {
+            return mayHaveWrites()
+                    || (epoch >= firstEpoch
+                            && causes.stream()
+                                    .anyMatch(entry ->
+                                            entry.cause() == FAILED_AFTER_STEP || entry.cause() == UNFINISHED));
+        }
+
+        long computeOutcomeHash() {
+            long cause = mayHaveWrites() ? findRemovalCause(Integer.MAX_VALUE) : FAILED;
+            return ByteSlice.computeHash(message.requestId, cause + " " + isUnfinished);
         }
 
         /** Returns whether a repair has lost it, has removed it after its failure, or has restored it. */
@@ -196,17 +217,13 @@ public final class MissingConsequences {
                 selectedInputHashes.add(delivery.message.computeInputHash());
             }
         });
-        // The repetition of a failed command is a refusal also if a selector has removed that command.
-        Consumer<Consumer<Message>> forEachRefusal = action -> records.forEachRefusal(message -> {
-            if (!selectedInputHashes.contains(message.computeInputHash())) {
-                action.accept(message);
-            }
-        });
-        forEachRefusal.accept(message -> missingIds.add(message.deriveRowId()));
+        records.forEachRefusal(message -> missingIds.add(message.deriveRowId()));
         if (missingIds.isEmpty()) {
             return;
         }
         Long2ObjectMap<State> statesByRowId = new Long2ObjectOpenHashMap<>();
+        Long2LongMap digestsByRowId = new Long2LongOpenHashMap();
+        LongSet digestedRequestIds = new LongOpenHashSet();
         forEachDelivery(records, missingIds::contains, delivery -> {
             long rowId = delivery.message.deriveRowId();
             if (!missingIds.contains(rowId)) {
@@ -218,25 +235,35 @@ public final class MissingConsequences {
             } else if (delivery.mayHaveWrites()) {
                 statesByRowId.putIfAbsent(rowId, State.UNCERTAIN);
             }
+            if (delivery.mayHaveWrittenSince(epoch) && digestedRequestIds.add(delivery.message.requestId)) {
+                digestsByRowId.put(rowId, digestsByRowId.get(rowId) + delivery.computeOutcomeHash());
+            }
             if (delivery.isUnfinished) {
                 onUnfinished.accept(delivery.message.requestId);
             }
         });
-        Consumer<Message> visitLoss = message -> {
+        BiConsumer<Message, State> visitLoss = (message, defaultState) -> {
             long rowId = message.deriveRowId();
             if (missingIds.remove(rowId)) {
                 // A split moves a key's steps, and leaves its refusals and retained records with the source.
                 ShardInfo owner = topology.findOwner(message.service, message.key);
                 boolean hasMoved = owner != null && owner.group() != group;
-                visitor.visit(message, statesByRowId.getOrDefault(rowId, hasMoved ? State.UNCERTAIN : State.MISSING));
+                State state = statesByRowId.getOrDefault(rowId, hasMoved ? State.UNCERTAIN : defaultState);
+                visitor.visit(message, state, digestsByRowId.get(rowId));
             }
         };
         forEachDelivery(records, _ -> false, delivery -> {
             if (delivery.isLost(epoch)) {
-                visitLoss.accept(delivery.message);
+                visitLoss.accept(delivery.message, State.MISSING);
             }
         });
-        forEachRefusal.accept(visitLoss);
+        records.forEachRefusal(message -> {
+            if (!selectedInputHashes.contains(message.computeInputHash())) {
+                visitLoss.accept(message, State.MISSING);
+            }
+        });
+        // A refusal has no principal, so each other one is the selected command's repetition, or the honest message.
+        records.forEachRefusal(message -> visitLoss.accept(message, State.UNCERTAIN));
     }
 
     /** A command is retained before it expires, so this order omits none. It may visit one twice. */

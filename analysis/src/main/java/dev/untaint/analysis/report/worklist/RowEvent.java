@@ -26,7 +26,10 @@ public record RowEvent(int epoch, boolean isLate, Kind kind, String status) {
         PAIRED,
         /** An earlier release has repeated an equal effect, and has not recorded which. */
         AMBIGUOUS,
-        /** The row has joined a category that cannot grow otherwise, so only a signer who has listed it closes it. */
+        /**
+         * The row has joined a category that cannot grow otherwise, or has deliveries with partial writes, whose digest
+         * is the status. So only a signer who has listed it closes it.
+         */
         ADDED
     }
 }

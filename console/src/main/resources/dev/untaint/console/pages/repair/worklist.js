@@ -36,7 +36,7 @@ const MEANINGS_BY_STATUS = new Map([
   ["held_child", "A child request that has not run. Release it, or sign it off to discard it."],
   ["reconciliation_failed", "A reconciler or its child failed or is undone. Book the amount, unless already booked."],
   ["missing_consequence", "This command was undone or refused, although its cause is unchanged: send it again."],
-  ["uncertain_consequence", "This command may have made its writes, or some of them. Check them before you send it."],
+  ["uncertain_consequence", "This command may have made some writes, or its input may be forged. Check both first."],
   ["changed_effect", "Withheld, not executed: it differs from an effect that an earlier run may have executed."],
   ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
   ["new_effect", "Withheld, not executed: the original request did not emit it."],

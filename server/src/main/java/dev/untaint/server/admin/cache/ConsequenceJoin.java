@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Selects the missing consequences whose effects one repair, or a new run after it, has paired as unchanged. */
@@ -19,6 +20,9 @@ public final class ConsequenceJoin {
 
     /** A command has made up for the row's since the repair. */
     public static final String RESTORED_MEMBER = "restored";
+
+    /** Identifies the deliveries that may have made a part of their writes. A sign-off covers only one value. */
+    public static final String DELIVERY_DIGEST_MEMBER = "delivery_digest";
 
     private static final RowEvent RESTORATION =
             new RowEvent(Integer.MAX_VALUE, true, RowEvent.Kind.RESOLVED, "restored");
@@ -67,6 +71,11 @@ public final class ConsequenceJoin {
             events.forEach(event -> worklist.addEvent(rowId, convertEvent(event)));
             if (row.remove(RESTORED_MEMBER) != null) {
                 worklist.addEvent(rowId, RESTORATION);
+            }
+            JsonNode deliveryDigest = row.remove(DELIVERY_DIGEST_MEMBER);
+            if (deliveryDigest != null) {
+                // With the epoch 0, the later events of the effect still decide which worklist has the open row.
+                worklist.addEvent(rowId, new RowEvent(0, true, RowEvent.Kind.ADDED, deliveryDigest.asString()));
             }
             sink.accept(row);
         }

@@ -67,25 +67,31 @@ record MissedCommandRows(AdminServices services, RecordSource records, Consequen
                 services.local().readGroup(LogGroup::getHistory), services.getTopology(), listClosures(lastEpoch));
         LongConsumer watchRequest = requestId -> watcher.watchRequest(requestId, consequences.getEndOffset());
         int group = services.local().getGroup();
-        consequences.visitAll(group, epoch, createConsequenceRecords(lastEpoch), watchRequest, (message, state) -> {
-            boolean isRestored = state == MissingConsequences.State.RESTORED;
-            String status = state == MissingConsequences.State.UNCERTAIN
-                    ? Worklist.UNCERTAIN_CONSEQUENCE_STATUS
-                    : Worklist.MISSING_CONSEQUENCE_STATUS;
-            if (!isRestored) {
-                watcher.watchRow(message.deriveRowId(), consequences.getEndOffset());
-            }
-            ObjectNode row = createRow(
-                            Ids.formatEffectId(message.deriveRowId()),
-                            message.service(),
-                            message.key(),
-                            message.handler(),
-                            message.input())
-                    .put("request_id", Json.formatRequestId(message.requestId()))
-                    .put("status", status)
-                    .put(ConsequenceJoin.CAUSE_MEMBER, Ids.formatEffectId(message.effectId()));
-            sink.accept(isRestored ? row.put(ConsequenceJoin.RESTORED_MEMBER, true) : row);
-        });
+        consequences.visitAll(
+                group, epoch, createConsequenceRecords(lastEpoch), watchRequest, (message, state, digest) -> {
+                    boolean isRestored = state == MissingConsequences.State.RESTORED;
+                    String status = state == MissingConsequences.State.UNCERTAIN
+                            ? Worklist.UNCERTAIN_CONSEQUENCE_STATUS
+                            : Worklist.MISSING_CONSEQUENCE_STATUS;
+                    if (!isRestored) {
+                        watcher.watchRow(message.deriveRowId(), consequences.getEndOffset());
+                    }
+                    ObjectNode row = createRow(
+                                    Ids.formatEffectId(message.deriveRowId()),
+                                    message.service(),
+                                    message.key(),
+                                    message.handler(),
+                                    message.input())
+                            .put("request_id", Json.formatRequestId(message.requestId()))
+                            .put("status", status)
+                            .put(ConsequenceJoin.CAUSE_MEMBER, Ids.formatEffectId(message.effectId()));
+                    if (isRestored) {
+                        row.put(ConsequenceJoin.RESTORED_MEMBER, true);
+                    } else if (digest != 0) {
+                        row.put(ConsequenceJoin.DELIVERY_DIGEST_MEMBER, Long.toHexString(digest));
+                    }
+                    sink.accept(row);
+                });
     }
 
     private MissingConsequences.Records createConsequenceRecords(int lastEpoch) {

@@ -13,7 +13,6 @@ import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.replay.CorrectedHistories;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,8 +25,8 @@ import java.util.function.ObjIntConsumer;
 
 /**
  * A message that was refused, or has succeeded live and is not selected, is listed exactly if none of its deliveries
- * succeeds in the oracle's last corrected history. A row asks for it only if no delivery has a write there. The refusal
- * of the input of a failed and selected delivery does not count. It checks no run with a short retention.
+ * succeeds in the oracle's last corrected history. A row asks for it only if no delivery has a write there.
+ * It checks no run with a short retention.
  */
 public final class MissingConsequenceInvariant implements Invariant {
     MissingConsequenceInvariant() {}
@@ -46,7 +45,6 @@ public final class MissingConsequenceInvariant implements Invariant {
         Set<Long> expectedIds = new HashSet<>();
         Set<Long> succeededIds = new HashSet<>();
         Map<Long, Message> messagesByRequestId = new HashMap<>();
-        Set<List<Object>> selectedInputs = new HashSet<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             long id = step.request().id();
             Cause cause = step.details().findConsequenceCause();
@@ -58,15 +56,11 @@ public final class MissingConsequenceInvariant implements Invariant {
                                 cause.effectId(), id, durable.shard().service(), step.key(), step.handler(), input));
             }
             Message message = messagesByRequestId.get(id);
-            if (message != null && step.outcome() != null) {
+            if (message != null && step.outcome() == Outcome.OK) {
                 long rowId = message.deriveRowId();
                 Closure removal = Closure.findRemoval(run.model().getClosures(), id);
                 Reply reply = epochs.getLast().result().responses().get(id);
-                if (step.outcome() != Outcome.OK) {
-                    if (removal != null && MemberBatch.isSelected(removal.findCause(id))) {
-                        selectedInputs.add(identifyInput(message));
-                    }
-                } else if (removal == null && (reply == null || reply.status() == Reply.Status.OK)) {
+                if (removal == null && (reply == null || reply.status() == Reply.Status.OK)) {
                     succeededIds.add(rowId);
                 } else if (removal == null || !MemberBatch.isSelected(removal.findCause(id))) {
                     expectedIds.add(rowId);
@@ -75,9 +69,7 @@ public final class MissingConsequenceInvariant implements Invariant {
         });
         run.forEachRecord(StreamRecord.ConsequenceRefused.class, (durable, refused) -> {
             Message message = Message.convertRecord(durable.shard().service(), refused);
-            if (!selectedInputs.contains(identifyInput(message))) {
-                expectedIds.add(message.deriveRowId());
-            }
+            expectedIds.add(message.deriveRowId());
         });
         expectedIds.removeAll(succeededIds);
         Set<Long> writerIds = findWriterIds(run, epochs.getLast());
@@ -97,10 +89,6 @@ public final class MissingConsequenceInvariant implements Invariant {
         });
         expectedIds.forEach(
                 rowId -> report.accept("the message " + rowId + " is not missing, but no delivery succeeds"));
-    }
-
-    private static List<Object> identifyInput(Message message) {
-        return List.of(message.deriveRowId(), ByteBuffer.wrap(StreamRecord.MissedCommand.limitInput(message.input())));
     }
 
     /** Returns the requests with a write in the history of {@code epoch}, or in a live step since then. */
@@ -125,7 +113,12 @@ public final class MissingConsequenceInvariant implements Invariant {
         Map<Message, MissingConsequences.State> messages = new LinkedHashMap<>();
         for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
             new MissingConsequences(state.getHistory(group), state.getTopology(), state.getClosures(group))
-                    .visitAll(group, Integer.MAX_VALUE, new GroupRecords(state, group), _ -> {}, messages::put);
+                    .visitAll(
+                            group,
+                            Integer.MAX_VALUE,
+                            new GroupRecords(state, group),
+                            _ -> {},
+                            (message, rowState, _) -> messages.put(message, rowState));
         }
         return messages;
     }
