@@ -10,6 +10,7 @@ shared effect ids, one payout under two ids, an executed effect reported as `can
 | an effect in the backup | executed it under the same id, or [under another](bugs/restored-effect-repeats-its-released-copy.md) | It waits for a decision, unless the backup has an attempt or it is due after the release. A repair calls it `unknown` if it is due before the release, and always while that time is open. |
 | an effect of a request that was pending | executed it under another id | It waits for an operator's decision. |
 | a child or emit that any repair adds to a request from before the release | done it under another id | Its effects wait too, if it was due before the release. |
+| the reconciler of an effect or request from before the release | run it too | [Its descendants' effects wait](bugs/restored-reconciler-child-pays-again.md), with delays counted from the backup. |
 | any new effect | used the same id for another effect | Its id has the query bit until 10 s after the release. |
 | a cause token | signed it in a later epoch, or for a lost effect | The epoch is lowered to the backup's. A lost effect's token gets 409. |
 
@@ -30,8 +31,7 @@ A decision needs no new record. `execute` appends the attempt record, and `disca
 ## Left
 
 - A pending child that a repair drops before it runs again has no effect to list, although the original may have executed one.
-- A client that repeats a command which only the original has seen causes new effects. So do [the child requests of a reconciler](bugs/restored-reconciler-child-pays-again.md) that runs in both clusters.
-- An emit that a repair after the backup holds, and a further one cancels, [is `cancelled`](bugs/lost-release-reported-as-cancelled.md), although the original may have released it.
+- A client that repeats a command which only the original has seen causes new effects. So can [the reconciler of work that ran only after the release](bugs/restored-reconciler-child-pays-again.md).
 - A late recurring job that a repair removes and restores [can repeat the original's periods](bugs/restored-revert-pays-held-child-again.md#what-is-left).
 - An effect whose attempts were failing at the backup [can repeat one that the original has released](bugs/restored-effect-repeats-its-released-copy.md#what-is-left).
 - A pending child's external calls do not wait for the release.

@@ -12,7 +12,7 @@ The effect is recorded before the emit's entry is deleted, so a crash between th
 
 **Cost.** A person must also decide on such rows that nobody had released.
 
-**What remains.** An emit that a queued repair of the backup holds has another id in each cluster. It is still `cancelled` if it is removed before its release.
-So is one that any repair after the backup holds. `RestoredPairingTest.removalReportsAnEmitThatWasHeldAfterTheBackupAsUnknown` is expected to fail.
+**Emits held after the backup.** Such an emit has another id in each cluster, so the first fix missed it. `Effects.mayHaveLostRelease` also asks whether the emit would wait in `backup duplicates` if it were released.
+If so, it is `unknown` too, even if the original has run no repair.
 
-**Test.** `LostReplayTest.heldEmitWhoseReleaseIsLostIsUnknownAfterARemoval`.
+**Tests.** `LostReplayTest.heldEmitWhoseReleaseIsLostIsUnknownAfterARemoval`, and `RestoredPairingTest.removalReportsAnEmitThatWasHeldAfterTheBackupAsUnknown`. `removalCancelsAHeldEmitOfARequestAfterTheRelease` checks the bound.

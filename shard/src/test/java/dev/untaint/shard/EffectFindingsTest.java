@@ -106,7 +106,8 @@ class EffectFindingsTest extends PairingFixture {
         FeedItem.CallEmits rerun = emitter.createRerun("a");
         var restored =
                 new FeedItem.CallEmits("k", rerun.request(), "", rerun.originals(), rerun.emits(), false, true, null);
-        var planner = new PairingPlanner(store, service, new IrreversibleIndex(store, 0, epoch + 1), _ -> false, 0, 0);
+        var planner = new PairingPlanner(
+                store, service, new IrreversibleIndex(store, 0, epoch + 1), _ -> false, _ -> false, 0, 0);
 
         assertThat(planner.forecastKey("s", "k", List.of(restored)::forEach).lacksStatus())
                 .isEqualTo(!hasStatus);

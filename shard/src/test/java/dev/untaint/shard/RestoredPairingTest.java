@@ -4,7 +4,6 @@ import static dev.untaint.shard.FakeService.DONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.repair.Fork;
 import dev.untaint.model.repair.Policy;
 import java.util.List;
@@ -36,7 +35,6 @@ class RestoredPairingTest extends PairingFixture {
     }
 
     @Test
-    @ExpectedFailure(message = "the executed payloads")
     void effectOfAReconcilersChildWaits() {
         Emitter emitter = execute("k", "payout", "send");
         setFork();
@@ -58,7 +56,6 @@ class RestoredPairingTest extends PairingFixture {
     }
 
     @Test
-    @ExpectedFailure(message = "the rows of the removal")
     void removalReportsAnEmitThatWasHeldAfterTheBackupAsUnknown() {
         Emitter emitter = execute("k", "email", "a");
         setFork();
@@ -67,6 +64,27 @@ class RestoredPairingTest extends PairingFixture {
         assertThat(repair(emitter.createRemoval()))
                 .as("the rows of the removal")
                 .contains("UNKNOWN new -");
+    }
+
+    @Test
+    void reconcilerOfARequestAfterTheReleaseHoldsNoEffect() {
+        setFork();
+        advance(2 * FORK_MILLIS);
+
+        repair(execute("k", "payout", "send").createRemoval());
+        advance(1_000);
+
+        assertThat(listExecutedPayloads()).containsExactly("send", "refund");
+    }
+
+    @Test
+    void removalCancelsAHeldEmitOfARequestAfterTheRelease() {
+        setFork();
+        advance(2 * FORK_MILLIS);
+        Emitter emitter = execute("k", "email", "a");
+        repair(emitter.createRerun("a", "new"));
+
+        assertThat(repair(emitter.createRemoval())).contains("CANCELLED - new").doesNotContain("UNKNOWN new -");
     }
 
     /** Ends the backup now. No effect waits for the release, but the original may run for {@link #FORK_MILLIS}. */

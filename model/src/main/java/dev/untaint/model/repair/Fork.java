@@ -4,6 +4,7 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.store.StoredEffect;
@@ -84,6 +85,16 @@ public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
             }
         }
         return abortedRunId != Ids.NONE && isInBackup(abortedRunId) ? Ids.getTimeMillis(abortedRunId) : 0;
+    }
+
+    /**
+     * Returns the earliest time at which the original could start the reconciler {@code requestId} of {@code effect},
+     * or 0 if it had stopped before both the effect and its request. A new run is later than the effect that it pairs.
+     */
+    public long findReconcilerMillis(long requestId, EffectPairing.Effect effect) {
+        boolean mayBeOriginal = precedesRelease(Ids.getTimeMillis(effect.id()))
+                || (!Ids.isDerived(effect.requestId()) && precedesRelease(Ids.getTimeMillis(effect.requestId())));
+        return mayBeOriginal ? Math.min(restoreMillis, Ids.getTimeMillis(requestId)) : 0;
     }
 
     /**

@@ -378,16 +378,23 @@ public final class Admission {
             addOriginalMillis(call);
         } else if (call.attempt != null && call.isRoot() && call.request.parentId() == Ids.NONE) {
             addOriginalMillis(call); // A resumed command starts without an ancestry.
+        } else if (call.origin instanceof Reconciliations.KeyQueue) {
+            addOriginalMillis(call);
         }
         call.epoch = parts.repair.getEpoch();
         return true;
     }
 
-    /** Marks a client's command that the cluster of a restored backup may have run under another id. */
+    /** Marks a command or reconciler that the cluster of a restored backup may have run under another id. */
     private void addOriginalMillis(Call call) {
         List<Fork> forks = parts.policy.getPolicy().forks();
+        if (forks.isEmpty()) {
+            return;
+        }
         long abortedRunId = call.attempt == null ? Ids.NONE : call.attempt.abortedRunId;
-        long originalMillis = forks.isEmpty() ? 0 : forks.getLast().findOriginalMillis(call.cause, abortedRunId);
+        long originalMillis = call.origin instanceof Reconciliations.KeyQueue queue
+                ? forks.getLast().findReconcilerMillis(call.request.id(), queue.getEffect())
+                : forks.getLast().findOriginalMillis(call.cause, abortedRunId);
         if (originalMillis != 0) {
             call.ancestry = Ancestry.createRoot(call.request.id(), context.info.service(), call.handler)
                     .withOriginalMillis(originalMillis);

@@ -122,6 +122,11 @@ public final class Reconciliations {
             parts.runner.startRoot(call);
         }
 
+        /** Returns the effect of the first reconciler. */
+        EffectPairing.Effect getEffect() {
+            return Objects.requireNonNull(pairings.getFirst().effect());
+        }
+
         private void closeQueue() {
             queues.remove(key);
             wakeWaiters(key);

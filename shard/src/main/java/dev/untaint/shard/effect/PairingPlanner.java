@@ -29,6 +29,7 @@ public record PairingPlanner(
         ServiceCode code,
         IrreversibleIndex irreversible,
         Predicate<Op.Emit> mayHaveLostAttempt,
+        Predicate<EffectPairing> mayHaveLostRelease,
         long timeMillis,
         long heapBytes) {
     /**
@@ -117,7 +118,7 @@ public record PairingPlanner(
     private void decideLostEmit(String key, EffectPairing lost, Consumer<PairingDecision> sink) {
         EffectPairing.Emit emit = Objects.requireNonNull(lost.emit());
         boolean isHeld = lost.status() == EffectStatus.HELD;
-        boolean mayBeReleased = isHeld && mayHaveLostAttempt.test(lost.createReleasedEmit());
+        boolean mayBeReleased = isHeld && mayHaveLostRelease.test(lost);
         // The emit's entry goes last. After a crash in between, the store already has the effect's.
         if (mayBeReleased && !isRecordedAsUnknown(key, emit.heldId())) {
             boolean hasReconciler = code.hasReconciler(lost.type());

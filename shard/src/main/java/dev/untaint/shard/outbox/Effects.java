@@ -2,6 +2,7 @@ package dev.untaint.shard.outbox;
 
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Fork;
@@ -273,6 +274,13 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
         PendingEffect entry = forks.isEmpty() ? null : PendingEffect.read(context.store, emit.effectId());
         return entry != null && duplicates.mayHaveDuplicate(entry.stored);
+    }
+
+    /** Returns whether the emit of {@code held} may have been released and attempted, under any id. Thread-safe. */
+    public boolean mayHaveLostRelease(EffectPairing held) {
+        var release = new StreamRecord.EffectReleased(held.source().epoch(), held);
+        return mayHaveLostAttempt(held.createReleasedEmit())
+                || duplicates.mayHaveDuplicate(StoredEffect.createReleased(release));
     }
 
     /** Returns whether the cluster is restored, and no compensator may run yet. */

@@ -79,6 +79,7 @@ public final class PairingRecorder {
                 context.code,
                 index,
                 repair.effects::mayHaveLostAttempt,
+                repair.effects::mayHaveLostRelease,
                 context.getDueClockMillis(),
                 Math.min(MAX_KEY_HEAP_BYTES, context.options.feedMemoryBytes() / KEY_HEAP_DIVISOR));
     }
