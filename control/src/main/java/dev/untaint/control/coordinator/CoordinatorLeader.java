@@ -64,13 +64,21 @@ final class CoordinatorLeader {
 
     void propose(MetadataCommand command, Consumer<CommandResult> callback) {
         OptionalLong nowMillis = node.clusterClock().findMillis();
-        if (!(command instanceof MetadataCommand.ChangeLayout(LayoutChange.SetRetired change))) {
+        MetadataCommand content = command instanceof MetadataCommand.Audited audited
+                ? MetadataCommand.CODEC.decode(audited.command())
+                : command;
+        if (!(content instanceof MetadataCommand.ChangeLayout(LayoutChange.SetRetired change))) {
             term.propose(command, callback);
         } else if (nowMillis.isEmpty()) {
             callback.accept(new CommandResult.Unavailable());
         } else {
-            var timed = new LayoutChange.SetRetired(change.service(), change.retired(), nowMillis.getAsLong());
-            term.propose(new MetadataCommand.ChangeLayout(timed), callback);
+            MetadataCommand timed = new MetadataCommand.ChangeLayout(
+                    new LayoutChange.SetRetired(change.service(), change.retired(), nowMillis.getAsLong()));
+            term.propose(
+                    command instanceof MetadataCommand.Audited audited
+                            ? new MetadataCommand.Audited(audited.action(), MetadataCommand.CODEC.encode(timed))
+                            : timed,
+                    callback);
         }
     }
 

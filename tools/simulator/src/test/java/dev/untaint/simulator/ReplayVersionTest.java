@@ -11,6 +11,7 @@ import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.control.coordinator.AuditEntry;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
@@ -195,11 +196,13 @@ class ReplayVersionTest {
         assertReplayGives(5 + 7);
     }
 
+    /** Submits the change with an audit entry, as the admin API does. */
     private void setRetired(boolean isRetired) {
+        var change = new MetadataCommand.ChangeLayout(new LayoutChange.SetRetired(B.service(), isRetired));
+        var action = new AuditEntry.Action(0, "root", "change_layout", B.service(), "");
         scenario.getSimulation()
                 .getAdministrator()
-                .submitAfter(
-                        5_000, new MetadataCommand.ChangeLayout(new LayoutChange.SetRetired(B.service(), isRetired)));
+                .submitAfter(5_000, new MetadataCommand.Audited(action, MetadataCommand.CODEC.encode(change)));
         scenario.runFor(1_000);
     }
 
