@@ -9,3 +9,5 @@
 **Fix.** A loaded entry is dropped if memory already has its id. Whether the effect was attempted comes from the store, so either entry serves.
 
 **Test.** `EffectPairingTest.effectThatIsReleasedUnderItsIdIsNotAlsoLoadedFromItsSpilledEntry`.
+
+**A lead,** from a model tester's reading, not reproduced: two spilled entries with one queue, due time and id share a key. `spilledCount` could then stay above 0, which would block the retired queues until a restart.
