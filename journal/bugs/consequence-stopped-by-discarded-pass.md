@@ -33,3 +33,15 @@ Any other stop stays final. So a request that cannot run again is removed, and l
 | Remove only the stops that depend on no step of another stopped request | The engine knows the last writer of a value, but not what that depends on. Two requests can each stop for the other's first step, so it would still have to choose. |
 
 If a consequence's emit is lost, returns and is lost again, the report names the first pass that stopped it.
+
+## The oracle misses a returned consequence of a repeated emit
+
+**Found by** the simulator: seed 843013788 on a363b323, with `--all-repairs --causes`. It fails P2 ("which no pass stops"), and so P5 for the effect of that request. **Open**, with no test of its own.
+
+A request emits one payload twice, and pass 1 changes the second emit. The engine stops that effect's consequence, and takes it back in pass 2, when the emit returns.
+Without the consequence's write, pass 1 gives another value to a request that cannot run again. That request stays removed and listed, which is the case above.
+
+For a repeated emit, `Causes.PassEmits.stopsRequest` lets the claim decide whether a consequence stops. Since the fix, the claim lacks a consequence that has returned.
+So the oracle runs it in pass 1, and cannot justify the other stop. The fix leaves the oracle's passes unchanged only if an emit is unique.
+
+Not attempted: the oracle would have to pair equal emits itself, or get the withdrawn stops with the claim.
