@@ -4,6 +4,7 @@ import static dev.untaint.shard.FakeService.DONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.repair.Fork;
 import dev.untaint.model.repair.Policy;
 import java.util.List;
@@ -44,6 +45,33 @@ class RestoredPairingTest extends PairingFixture {
 
         assertRefundHasRun();
         assertThat(listExecutedPayloads()).as("the executed payloads").containsExactly("send");
+    }
+
+    /** The original has run both children before the release. This cluster resumes them after it. */
+    @Test
+    @ExpectedFailure(message = "the payloads after the removal.*refund")
+    void effectOfAReconcilersChildWaitsIfTheReconciledRequestRanLate() {
+        service.define("pay", step -> {
+            step.emit("payout", "send".getBytes(UTF_8), 0);
+            return DONE;
+        });
+        service.define("forward", step -> FakeService.createReturn(step.send("local", "k", "pay", NO_INPUT, 0)));
+        service.define("send", step -> FakeService.createReturn(step.send("local", "k", "forward", NO_INPUT, 500)));
+        submit("k", "send");
+        setFork();
+        restartAfter(2 * FORK_MILLIS);
+        advance(1_000);
+        var emitter = new Emitter(getSteps().stream()
+                .filter(step -> step.handler().equals("pay"))
+                .findFirst()
+                .orElseThrow());
+        assertThat(listExecutedPayloads()).as("the payout waits").isEmpty();
+
+        repair(emitter.createRemoval());
+        advance(1_000);
+
+        assertRefundHasRun();
+        assertThat(listExecutedPayloads()).as("the payloads after the removal").isEmpty();
     }
 
     @Test

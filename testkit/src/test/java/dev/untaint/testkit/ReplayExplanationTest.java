@@ -146,6 +146,28 @@ class ReplayExplanationTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the last link of the chain.*grace sent")
+    void followsAReplacementOfAResubmitToTheMarkedRequest() throws InterruptedException {
+        cluster.call("chuck", SET_RATE, "aborted", 85L);
+        cluster.call("grace", START_CHILD, "aborted", null);
+        while (cluster.call("observer", GET_PRICE, "aborted", null) != 85) {
+            Thread.sleep(10);
+        }
+        String removalId = cluster.repair(Selector.ofPrincipal("chuck")).getId();
+        String resubmitId = cluster.repair(RepairRequest.resubmit(removalId)).getId();
+
+        String replacementId = cluster.getAdminClient()
+                .getList(AdminClient.getRepairPath(resubmitId) + "/new-children")
+                .getFirst()
+                .path("request_id")
+                .asString();
+
+        assertThat(explainRequest(resubmitId, replacementId).getLast())
+                .as("the last link of the chain")
+                .isEqualTo("chuck marked");
+    }
+
+    @Test
     void listsOnlyTheExternalCallsThatARerunAndItsCalleeOmit() throws InterruptedException {
         cluster.call("oscar", SET_RATE, "sale", 85L);
         cluster.call("dave", ASK_IF_SET, "sale", null);

@@ -3,6 +3,7 @@ package dev.untaint.control.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.analysis.replay.job.CommandSample;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.repair.CommandThrottle;
 import dev.untaint.protocol.message.ControlMessage.ThrottleWindow;
 import dev.untaint.protocol.message.ControlMessage.Throttling;
@@ -57,6 +58,32 @@ class ThrottlePlannerTest {
         assertThat(planThrottles(false)).isEqualTo(Throttling.NONE);
         assertThat(planThrottles(true).throttles())
                 .containsExactly(new CommandThrottle("s", "pay", "", false, 4_000, 50));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the untainted requests that are throttled")
+    void lastResortThrottlesNoUntaintedRequest() {
+        addCommands("pay", 1_000, index -> "user" + index, index -> index % 2 == 0);
+
+        List<CommandThrottle> throttles = planThrottles(true).throttles();
+
+        assertThat(commands.stream()
+                        .filter(command -> !command.isChanged())
+                        .filter(command -> throttles.stream()
+                                .anyMatch(throttle -> throttle.matchesCall(command.handler(), command.key())))
+                        .count())
+                .as("the untainted requests that are throttled")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the throttles of a replay that falls behind")
+    void lastResortThrottlesAHandlerWithFewTaintedRequests() {
+        addCommands("pay", 1_000, index -> "user" + index, index -> index % 5 == 0);
+
+        assertThat(planThrottles(true).throttles())
+                .as("the throttles of a replay that falls behind")
+                .isNotEmpty();
     }
 
     @Test

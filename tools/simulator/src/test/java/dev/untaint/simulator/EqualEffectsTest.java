@@ -10,6 +10,7 @@ import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
@@ -52,6 +53,23 @@ class EqualEffectsTest {
             assertThat(scenario.readField(B)).as("the credits").isEqualTo(new Value.Int(7));
         }
         scenario.assertPromisesHold();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the credits after the revert")
+    void revertKeepsTheConsequencesOfTwoUnchangedCalls() {
+        scenario.getSimulation().getSink().setCauseListener(causes::add);
+        Instruction pay = call(Program.createCommand(A, new Instruction.Emit(EffectType.PAYOUT, 0, "fixed")));
+        scenario.runCommand(FORGER, A, set(-1));
+        scenario.runCommand(USER, A, GET, new Instruction.Choose(List.of(List.of(pay, pay, pay), List.of(pay, pay))));
+        scenario.runFor(1_000);
+        assertThat(causes).map(this::consume).containsExactly(Outcome.OK, Outcome.OK);
+        long replayId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(14));
+
+        scenario.runRepair(RepairKind.REVERT, replayId);
+
+        assertThat(scenario.readField(B)).as("the credits after the revert").isEqualTo(new Value.Int(14));
     }
 
     /** Both calls emit an equal receipt. The replay moves the only payout from the first call to the second. */

@@ -177,6 +177,26 @@ class RedeliveryTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the rows of the selected principal's input")
+    void refusedInputOfASelectedPrincipalIsNoMissingConsequence() {
+        emitMessage(ClusterOptions.LONG_RETENTION_MILLIS);
+        scenario.runCommand(ACCOMPLICE, B, set(1));
+        long removalId = scenario.runRepair(RepairKind.REMOVE, FORGER);
+        Program forgedCredit = Program.createCommand(B, add(1_000_000));
+        ClientRequest request = scenario.getSimulation()
+                .getClients()
+                .submit(scenario.getShard(B).getNewestInstance(), ACCOMPLICE, forgedCredit, null, causes.getFirst());
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.REQUEST_UNDONE);
+
+        scenario.runRepair(RepairKind.REVERT, removalId);
+        scenario.runRepair(RepairKind.REMOVE, ACCOMPLICE);
+
+        assertThat(listStates())
+                .as("the rows of the selected principal's input")
+                .doesNotContain(State.MISSING);
+    }
+
+    @Test
     void rowIsUncertainAfterASplitHasMovedItsKeyToAnotherGroup() {
         splitAfterRedelivery();
 

@@ -172,6 +172,92 @@ class RetirementTest {
         scenario.assertPromisesHold();
     }
 
+    @Test
+    void replayReproducesAnInvalidStepThatHasSent() {
+        assertThat(replayInvalidStep(false)).isEqualTo(new Value.Int(5));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the write of the rerun")
+    void replayReproducesAnInvalidStepWhoseSendWasAcceptedAfterTheRetirement() {
+        assertThat(replayInvalidStep(true)).as("the write of the rerun").isEqualTo(new Value.Int(5));
+    }
+
+    /**
+     * Returns the field of {@code A} after the replay of a step whose second send is invalid. If {@code isRetired}, its
+     * first send follows a retirement that the shard of {@code A} has not received.
+     */
+    private Object replayInvalidStep(boolean isRetired) {
+        List<Instruction> invalid = List.of(
+                new Instruction.Send(Program.createCommand(B, add(1)), 0),
+                new Instruction.Send(Program.createCommand(new ServiceKey("unknown", "key"), add(1)), 0));
+        scenario.runCommand(FORGER, A, set(-1));
+        Program callee =
+                Program.createCommand(A, Scenario.GET, new Instruction.Choose(List.of(List.of(add(5)), invalid)));
+        var updates = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.FromGroup
+                || envelope.message() instanceof PlacementMessage.Update);
+        if (isRetired) {
+            submitRetirement(true);
+        }
+        scenario.runFor(20);
+        ClientRequest request = scenario.startCommand(USER, A, new Instruction.Call(List.of(callee), true));
+        scenario.runFor(20);
+        updates.release();
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.OK);
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Step.class))
+                .anyMatch(step -> step.details().callOutcome() == Outcome.INVALID_REQUEST);
+        if (isRetired) {
+            setRetired(false);
+        }
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        return scenario.readField(A);
+    }
+
+    @Test
+    void replayReproducesASendThatWasRefusedDuringTheRetirement() {
+        assertThat(replayRefusedSend(false)).isEqualTo(new Value.Int(5));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the write of the rerun")
+    void replayReproducesASendThatWasRefusedAfterTheReinstatement() {
+        assertThat(replayRefusedSend(true)).as("the write of the rerun").isEqualTo(new Value.Int(5));
+    }
+
+    /**
+     * Returns the field of {@code A} after the replay. If {@code isReinstated}, the send follows a reinstatement that
+     * the shard of {@code A} has not received.
+     */
+    private Object replayRefusedSend(boolean isReinstated) {
+        List<Instruction> sending = List.of(new Instruction.Send(Program.createCommand(B, add(1)), 0));
+        scenario.runCommand(FORGER, A, set(-1));
+        Program callee =
+                Program.createCommand(A, Scenario.GET, new Instruction.Choose(List.of(List.of(add(5)), sending)));
+        setRetired(true);
+        var updates = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.FromGroup
+                || envelope.message() instanceof PlacementMessage.Update);
+        if (isReinstated) {
+            submitRetirement(false);
+        }
+        scenario.runFor(20);
+        ClientRequest request = scenario.startCommand(USER, A, new Instruction.Call(List.of(callee), true));
+        scenario.runFor(20);
+        updates.release();
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.OK);
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Step.class))
+                .anyMatch(step -> step.details().callOutcome() == Outcome.INVALID_REQUEST);
+        scenario.runFor(1_000);
+        if (!isReinstated) {
+            setRetired(false);
+        }
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        return scenario.readField(A);
+    }
+
     private Outcome runKeyedCommand(String idempotencyKey) {
         return scenario.waitForOutcome(scenario.getSimulation()
                 .getClients()
