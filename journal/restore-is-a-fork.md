@@ -30,7 +30,7 @@ A decision needs no new record. `execute` appends the attempt record, and `disca
 
 ## Left
 
-- A pending child that a repair drops before it runs again has no effect to list, although the original may have executed one.
+- A pending child that a repair drops before it runs again has no effect to list, although the original may have executed one. A test with two clusters showed that. It took 22 s on a busy machine, and is not in the build.
 - A client that repeats a command which only the original has seen causes new effects. So can [the reconciler of work that ran only after the release](bugs/restored-reconciler-child-pays-again.md).
 - A late recurring job that a repair removes and restores [can repeat the original's periods](bugs/restored-revert-pays-held-child-again.md#what-is-left).
 - An effect whose attempts were failing at the backup [can repeat one that the original has released](bugs/restored-effect-repeats-its-released-copy.md#what-is-left).

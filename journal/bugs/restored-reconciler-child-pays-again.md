@@ -12,7 +12,7 @@ Its descendants inherit that time, so their effects wait in `backup duplicates` 
 
 **Cost.** These effects also wait if the original has run no repair, however late the restored cluster runs its own.
 
-**What remains,** by reading. The reconciler is not marked if both the effect and its request got their ids after the release, as a late recurring job's do, or the effect did and the request is a child that a replay has added.
-The original may have run and reconciled the same work.
+**What remains.** The reconciler is not marked if both the effect and its request got their ids after the release, as a late recurring job's do, or the effect did and the request is a child that a replay has added.
+The original may have run and reconciled the same work. `RestoredPairingTest.effectOfAReconcilersChildWaitsIfTheReconciledRequestRanLate` is expected to fail. The case of a replay's child is known only by reading.
 
 **Test.** `RestoredPairingTest.effectOfAReconcilersChildWaits` fails without the fix. `reconcilerOfARequestAfterTheReleaseHoldsNoEffect` checks the bound. The test with two clusters took about 18 s on a busy machine, and is not in the build.

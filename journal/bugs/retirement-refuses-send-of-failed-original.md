@@ -11,4 +11,10 @@ The product had the same mistake: in a scenario, a replay removed such a request
 
 **Test.** `RetirementTest.replayReproducesAFailedStepWhoseSendWasAcceptedAfterTheRetirement` lacks the rerun's write without the product's change, and violates P1 and P4 without the oracle's.
 
-**What is left,** by reading. A step that was refused just after a reinstatement, of which its shard had not learned, is not reproduced either. A replay that changes its reads then stops and lists the request.
+**What is left.** A step that was refused just after a reinstatement, of which its shard had not learned, is not reproduced either. A replay that changes its reads then stops and lists the request.
+`RetirementTest.replayReproducesASendThatWasRefusedAfterTheReinstatement` is expected to fail. The same send during the retirement is reproduced.
+
+A step whose send was accepted just after a retirement, and which then ends with `INVALID_REQUEST` for a reason of its own, is stopped too. By reading, `OriginalRun` refuses that send, so the reply differs.
+`RetirementTest.replayReproducesAnInvalidStepWhoseSendWasAcceptedAfterTheRetirement` is expected to fail.
+
+A model tester measured both on real processes, over 30 retirements: of 4,579 requests, 222 stopped for the first reason and 58 for the second. No fix was attempted. The recorded reply could decide whether a send was refused.

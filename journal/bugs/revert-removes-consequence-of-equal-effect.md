@@ -12,3 +12,10 @@ Announcing all unchanged emits was rejected: it costs a broadcast for each emit 
 **Cost.** One more evaluation and broadcast for such a pair of calls.
 
 **Test.** `EqualEffectsTest`. The oracle lets a consequence stop if its request has had several equal emits, so the random runs cannot find this.
+
+## What is left
+
+A model tester found this on real processes. Two calls of a request on one key make equal emits, and a replay adds a third. Its revert removes both consequences, although no repair stands.
+They are listed as `cause_changed` and `missing_consequence`. By reading, `EmitAnnouncer` omits the effect ids of an emit with several emitters, so one dropped emit revokes all. No fix was attempted.
+
+`EqualEffectsTest.revertKeepsTheConsequencesOfTwoUnchangedCalls` is expected to fail.

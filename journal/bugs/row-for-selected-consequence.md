@@ -10,5 +10,6 @@
 The first fix omitted the row, which [hid an honest message](selected-copy-hides-honest-refusal.md).
 
 **Limit.** A refusal has no principal. So a command that gets 409 for its cause, without an earlier run, has a row whoever has sent it.
+A removal of the sender does not change that row. `RedeliveryTest.refusedInputOfASelectedPrincipalIsNoMissingConsequence` is expected to fail.
 
 **Test.** `RedeliveryTest.repetitionOfAFailedAndSelectedDeliveryHasAnUncertainRow`.
