@@ -7,8 +7,8 @@
 - The operator sends a missing credit and signs. A redelivery succeeds, so the operator reverses the credit and signs again. A repair then fails or undoes that delivery. The balance is 0.
 - The operator signs an `uncertain_consequence` row whose credit stands. A removal undoes the credit, so the operator sends it and signs again. The removal is then reverted. The balance is 160.
 
-**Cause**, inferred from the results. The row's version is a function of the present state, and any sign-off of that digest closes the row.
+**Cause.** The row's version is a function of the present state, and `WorklistView.isOpen` accepts any sign-off of that version. That the runs on real processes take this path is inferred.
 
 **Proposed fix.** Only the newest sign-off of a row closes it. No fix was attempted, since no tester could have checked it in time.
 
-**Test.** None.
+**Test.** `WorklistViewTest.rowOpensWhenItReturnsToAVersionThatWasSignedEarlier` is expected to fail. It has the first case.

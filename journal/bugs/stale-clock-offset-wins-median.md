@@ -10,4 +10,4 @@ Node A's clock is ahead and is corrected while A is cut off. Then B's clock is a
 **Proposed fix.** Treat a source that has been silent for some seconds like one that has never been heard, and let the last agreed time decide between the other two.
 That time must itself be right, although A's stale offset has agreed with B. No fix was attempted, since no tester could have checked it in time.
 
-**Test.** None.
+**Test.** `StaleClockOffsetTest.ignoresTheStaleOffsetOfAPartitionedNode` is expected to fail. It shows the wrong cluster time, and runs no removal.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.analysis.report.worklist.WorklistView.Review;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.SignOff;
 import dev.untaint.model.spill.MemoryBudget;
@@ -55,6 +56,25 @@ class WorklistViewTest {
         assertThat(countOpen(worklist)).isZero();
         worklist.addEvent(createId(1), SECOND_REPETITION);
         assertThat(countOpen(worklist)).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "open rows after the return to the first signed version")
+    void rowOpensWhenItReturnsToAVersionThatWasSignedEarlier() {
+        var category = new SignOff.Category("ledger", "credit", Worklist.MISSING_CONSEQUENCE_STATUS);
+        signOff(createWorklist(category, 1, 1), category, Review.DIGEST);
+
+        Worklist afterRedelivery = createWorklist(category, 1, 1);
+        afterRedelivery.addEvent(
+                createId(1), new RowEvent(Integer.MAX_VALUE, true, RowEvent.Kind.RESOLVED, "restored"));
+        assertThat(countOpen(afterRedelivery)).isOne();
+        signOff(afterRedelivery, category, Review.DIGEST);
+        assertThat(countOpen(afterRedelivery)).isZero();
+
+        // After a repair undoes the redelivery, the rebuilt worklist has no event for the row.
+        assertThat(countOpen(createWorklist(category, 1, 1)))
+                .as("open rows after the return to the first signed version")
+                .isOne();
     }
 
     @Test
