@@ -517,3 +517,28 @@ Separate model-written tests tried to break each group of fixes on real processe
 A checker once reported that a resubmit during a deployment had run a new child without listing it, and the README had that as a known issue. It was very likely the checker's error: it accepted only the status `ran`
 in `new-children`, and not `failed`. A model tester got the same message for a child that was listed as `failed`, and 22 recorded runs with 20 deployments showed no unlisted child.
 **That explanation is unproven,** since the tester did not have the record of the first run.
+
+## On the last fixes of 0.4.0
+
+A model-written check recorded 11 runs with nothing ignored: 106,092 commands, 126 repairs, 102 faults, 116 clock shifts, 20 deployments and 11 restores. **Four runs failed.** `5f41f219` has the last change of the product's code.
+
+| commit | passed | failed |
+|---|---|---|
+| `a363b323` | 2 | |
+| `4424cfa7` | 1 | A status was unchanged for 12.5 s during takeovers, without `blocked`. That is probably the checker's error, and two directed runs did not repeat it. |
+| `c94666d6` | 1 | [A removal missed a forgery](bugs/stale-clock-offset-wins-median.md), after two clock faults. |
+| `016c83eb` | 1 | The checker's error: a repair had rewritten a key with an equal value. The corrected check passes. |
+| `5f41f219` | 2 | `explain` ended at an unchanged consequence, and not at a marked request. It was seen once, and its cause is unknown. |
+
+The check stops its faults and lowers its load once a repair is 20 s old. No run had an open `uncertain_consequence` row.
+
+### New seeds
+
+The build's own seeds pass, but each batch of new ones has failed somewhere. The batches mix the options of `bin/simulate`.
+
+| commit | seeds | failed | result |
+|---|---|---|---|
+| `52871b0e` | 20,000 | 6 | Five bugs of the product and one of a check, all fixed. |
+| `ec03a113` | 20,000 | 6 | Four bugs of the product and two of the oracle, all fixed. |
+| `a363b323` | 15,000 | 3 | One is fixed. [A repair that never ends](bugs/rerun-of-expired-step-never-settles.md) and [a gap in the oracle](bugs/consequence-stopped-by-discarded-pass.md) are open. |
+| `5f41f219` | 20,000 | 4 | All open: [an early grant](bugs/stream-granted-during-extended-lease.md), [an exception](bugs/unpacked-call-lacks-its-steps.md), and twice [a row in a growing cluster](bugs/split-reopens-missing-consequence.md). |

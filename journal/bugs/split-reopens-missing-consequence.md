@@ -12,3 +12,5 @@
 a successful delivery that has expired is retained only by the source, so the new group could still ask for it.
 
 **Test.** `RedeliveryTest.rowIsUncertainAfterASplitHasMovedItsKeyToAnotherGroup`. `rowThatARedeliveryHasClosedStaysClosedAfterASplit` is expected to fail.
+
+**In random runs.** On `5f41f219`, seeds 844040072 and 844040440 of `--all-repairs --causes --scale growing` report a message as missing although a delivery succeeds. That matches this bug, but we did not analyse them.
